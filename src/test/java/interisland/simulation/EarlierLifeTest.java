@@ -41,6 +41,7 @@ import org.xbill.DNS.Type;
 /** Earth loses its state at serial 278, and is restored, or formed again as if it were new. */
 class EarlierLifeTest {
   private static final Name EARTH = Name.of("earth.");
+  private static final Name SHOP = Name.of("shop.earth.");
   private static final Name WWW = Name.of("www.earth.");
   private static final List<ZonePattern> ALL =
       List.of(ZonePattern.of("earth."), ZonePattern.of("*.earth."));
@@ -349,6 +350,7 @@ class EarlierLifeTest {
 
     assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
     assertThat(isReused(reached + 1)).isFalse();
+    assertThat(serial("earth")).isEqualTo(100_001_280);
   }
 
   @Test
@@ -373,7 +375,61 @@ class EarlierLifeTest {
     add(late, 1);
 
     assertThat(Serials.of(gateway("earth").fence().latest().zones().get(late).soa()))
-        .isEqualTo(500_001_001);
+        .isEqualTo(600_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSerialFromBeforeTheBackupMovesNoZoneThatWasRemoved(boolean beforeTheBackup) {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    world.run(20_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    assertThat(setSerial(SHOP, Integer.MAX_VALUE)).isNull();
+    if (beforeTheBackup) {
+      order("earth", new OwnZoneCommand.Remove(SHOP));
+    }
+    restore(backUp());
+    if (beforeTheBackup) {
+      add(SHOP, Integer.MAX_VALUE);
+    } else {
+      order("earth", new OwnZoneCommand.Remove(SHOP));
+    }
+    hearMars();
+    if (!beforeTheBackup) {
+      add(SHOP, Integer.MAX_VALUE);
+    }
+
+    assertThat(serialOf(SHOP)).isEqualTo(Integer.MAX_VALUE + 1001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1002, 5010})
+  void aZoneThatWasRemovedAfterTheRestoreComesBackPastTheMargin(int reached) {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    Path backup = backUp();
+    assertThat(setSerial(SHOP, 5000)).isNull();
+    world.run(20_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+    assertThat(setSerial(SHOP, reached)).isNull();
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    hearMars();
+
+    add(SHOP, 1);
+
+    assertThat(serialOf(SHOP)).isEqualTo(100_005_000);
+  }
+
+  private void hearMars() {
+    world.site("mars").machines().forEach(Machine::start);
+    world.run(120_000);
+    assertThat(alarms("mars")).contains("new-epoch");
+  }
+
+  private int serialOf(Name apex) {
+    return Serials.of(gateway("earth").fence().latest().zones().get(apex).soa());
   }
 
   @Test
@@ -479,7 +535,11 @@ class EarlierLifeTest {
   }
 
   private @Nullable Refusal setSerial(int serial) {
-    var change = new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa()));
+    return setSerial(EARTH, serial);
+  }
+
+  private @Nullable Refusal setSerial(Name apex, int serial) {
+    var change = new Transaction(apex, List.of(), List.of(zone(apex, serial).soa()));
     return world.await(gateway("earth").updater().apply(List.of(change))).refusal();
   }
 

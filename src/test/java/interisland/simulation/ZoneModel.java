@@ -124,16 +124,19 @@ final class ZoneModel {
   }
 
   /**
-   * Changes only the serial, if that leaps past one of an earlier epoch which neither it nor its
-   * backup had passed.
+   * Changes only the serial, if that leaps past one of an earlier epoch which neither the restore
+   * nor its backup had passed.
    */
   void leapAgain(int serial, long now) {
     Version head = head();
+    int first = versions.get(epochs.getOrDefault(head.epoch, 0)).serial;
     boolean due =
         versions.stream()
-            .filter(old -> old.epoch < head.epoch && head.serial - old.serial <= 0)
+            .filter(old -> old.epoch < head.epoch)
+            .filter(old -> head.serial - old.serial <= 0 || first - old.serial <= 0)
             .filter(old -> old.serial - backupSerial > 0)
-            .mapToLong(old -> Integer.toUnsignedLong(old.serial - head.serial) + 100_000_000)
+            .mapToLong(old -> old.serial - head.serial + 100_000_000L)
+            .filter(leap -> leap > 0)
             .anyMatch(leap -> serial - head.serial == Math.min(leap, Integer.MAX_VALUE));
     if (due) {
       head.supersededAt = now;

@@ -132,6 +132,10 @@ public record Restoration(
               check(state);
               state.found(epoch, time);
               made.feeds().restoring();
+              Endings endings = new Endings(state, made.ledger());
+              for (Name apex : endings.removed()) {
+                RestoredSerials.note(state, apex, endings.lastSerial(apex).orElseThrow(), null);
+              }
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
               made.feeds().restored();
@@ -140,7 +144,7 @@ public record Restoration(
               made.tickets().restored();
               made.outside().leap(leap);
               Overrides.advance(state.zones(), time, leap);
-              new Endings(state, made.ledger()).leap(leap);
+              endings.leap(leap);
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()

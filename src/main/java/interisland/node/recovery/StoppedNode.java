@@ -133,7 +133,9 @@ public final class StoppedNode implements AutoCloseable {
           "the epoch " + epoch + " is in the future; give the one that the first node printed");
     }
     int leap = choices.leap() == null ? Restoration.leapAfter(epoch - asOf) : choices.leap();
-    long later = Math.max(epoch, choices.afterEpoch() + 1);
+    // The step grows with time, so that a second restore from one backup passes the first.
+    long step = 1 + Math.max(0, epoch - asOf) / 1000;
+    long later = Math.max(epoch, choices.afterEpoch() + step);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
     Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL);

@@ -18,6 +18,14 @@ public record LastShown(String origin, long epoch, long sequence, int serial) {
     return row == null ? null : Cbor.decode(row, LastShown.class);
   }
 
+  /** The island has learnt that it showed this serial later, in a time that it has forgotten. */
+  public static void raise(Store store, Name apex, int serial) {
+    LastShown last = read(store, apex);
+    if (last != null && Serials.isNewer(serial, last.serial)) {
+      new LastShown(last.origin, last.epoch, last.sequence, serial).write(store, apex);
+    }
+  }
+
   static void forget(Store store, Name apex) {
     if (store.get(key(apex)) != null) {
       store.delete(key(apex));

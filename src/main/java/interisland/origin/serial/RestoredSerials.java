@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a restore or a rebuilding began an own zone. It is stored from format 4.
  *
- * @param backup the zone's serial in the backup, or null after a rebuilding
- * @param first its first serial in the epoch
+ * @param backup the zone's last serial in the backup, or null if there is none
+ * @param first its first serial in the epoch, or null if it had been removed or was added later
  */
-public record RestoredSerials(long epoch, @Nullable Integer backup, int first) {
+public record RestoredSerials(long epoch, @Nullable Integer backup, @Nullable Integer first) {
   /** Once the new epoch has begun. */
-  public static void note(Replica replica, Name apex, @Nullable Integer backup, int first) {
+  public static void note(
+      Replica replica, Name apex, @Nullable Integer backup, @Nullable Integer first) {
     if (replica.format() > 3) {
       replica
           .store()
@@ -23,13 +24,17 @@ public record RestoredSerials(long epoch, @Nullable Integer backup, int first) {
     }
   }
 
-  /** A zone that was added later is taken to begin at its present serial. */
-  public static RestoredSerials of(Replica replica, Name apex, int present) {
+  public static RestoredSerials of(Replica replica, Name apex) {
     byte[] row = replica.store().get(key(apex));
     RestoredSerials noted = row == null ? null : Cbor.decode(row, RestoredSerials.class);
     return noted != null && noted.epoch == replica.epoch()
         ? noted
-        : new RestoredSerials(replica.epoch(), null, present);
+        : new RestoredSerials(replica.epoch(), null, null);
+  }
+
+  /** A zone that was added later is taken to begin at its present serial. */
+  public int firstOr(int present) {
+    return first == null ? present : first;
   }
 
   /** Whether the zone had got this far before its backup was made. */

@@ -36,7 +36,8 @@ public final class Endings {
   /**
    * The last version that a zone had.
    *
-   * @param leapt the sum of the island's leaps that this serial is known to be past
+   * @param leapt the sum of the island's leaps that this serial is known to be past, less any
+   *     margin that it owes
    */
   private record Ending(
       int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
@@ -146,17 +147,22 @@ public final class Endings {
     ledger.remove(zone.apex());
   }
 
-  /** Another island holds this serial of a zone that is not here, from before a restore. */
-  public void wasShown(Name apex, int serial) {
-    OptionalInt last = lastSerial(apex);
-    if (last.isEmpty() || Serials.isNewer(serial, last.getAsInt())) {
-      Ending old = of(apex);
-      Ending ending =
-          old == null
-              ? new Ending(serial, 0, null, null)
-              : new Ending(serial, old.sequence, null, old.leapt);
-      replica.store().put(key(apex), Cbor.encode(ending));
-    }
+  /**
+   * A zone that is not here got as far as {@code shown}, and may have got further before a restore.
+   * If the island numbers it again, it begins at {@code next} or later. A primary need only have
+   * reached {@code shown}.
+   */
+  public void wasShown(Name apex, int shown, int next) {
+    Ending old = of(apex);
+    long owed = Math.max(owed(apex), next - shown - 1);
+    Ending ending =
+        new Ending(
+            shown,
+            old == null ? 0 : old.sequence,
+            old != null && old.serial == shown ? old.digest : null,
+            leaps() - owed);
+    replica.store().put(key(apex), Cbor.encode(ending));
+    LastShown.raise(replica.store(), apex, shown);
   }
 
   /** The apexes of the zones that this island once had. */

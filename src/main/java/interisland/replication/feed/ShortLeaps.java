@@ -19,8 +19,8 @@ import java.util.TreeMap;
 
 /**
  * Makes up for a restore or a rebuilding whose leap fell short. An island that is offered the new
- * epoch tells the origin which serials it holds, and the origin leaps again in each zone that has
- * not passed them. It acts from format 4, while a command is applied.
+ * epoch tells the origin which serials it holds, and the origin leaps again in each zone whose
+ * earlier life reached the serials of this one. It acts from format 4, while a command is applied.
  */
 final class ShortLeaps {
   /** The origin may have shown more than it had sent. */
@@ -58,35 +58,44 @@ final class ShortLeaps {
       settings.serialsHeard.add(island);
     }
     context.spendOnZones(shown.serials().size());
-    shown
-        .serials()
-        .forEach(
-            (apex, told) -> {
-              Zone zone = context.zone(apex);
-              if (zone == null && context.island().equals(registry.topology().owner(apex))) {
-                new Endings(context.replica(), context.ledger()).wasShown(apex, told);
-              } else if (zone != null && SerialGuard.isNumberedBy(context.island(), zone)) {
-                pass(context, zone, told, settings.chosenSerials.contains(apex));
-              }
-            });
+    shown.serials().forEach((apex, told) -> pass(context, registry, apex, told));
   }
 
-  private static void pass(Context context, Zone zone, int told, boolean chosen) {
-    int present = serial(zone);
-    RestoredSerials restored = RestoredSerials.of(context.replica(), zone.apex(), present);
+  /** The rule for a told serial, whether its zone is here, was removed, or is yet to be added. */
+  private static void pass(Context context, Registry registry, Name apex, int told) {
+    Zone zone = context.zone(apex);
+    boolean ours =
+        zone == null
+            ? context.island().equals(registry.topology().owner(apex))
+            : SerialGuard.isNumberedBy(context.island(), zone);
+    RestoredSerials restored = RestoredSerials.of(context.replica(), apex);
     // After a leap, a serial from long before the backup can look like a newer one (RFC 1982).
-    if (restored.hadReached(told)) {
+    if (!ours || restored.hadReached(told)) {
       return;
     }
+    Endings endings = new Endings(context.replica(), context.ledger());
+    int present = zone == null ? endings.lastSerial(apex).orElse(told) : serial(zone);
+    int first = restored.firstOr(present);
     boolean passed = Serials.isNewer(present, told);
-    if (Serials.isAtLeast(told, restored.first())) {
-      // The earlier life may have got further than this island heard.
-      ReusedSerials.note(context.store(), zone.apex(), restored.first(), passed ? present : told);
+    boolean shared = Serials.isAtLeast(told, first);
+    if (passed && !shared) {
+      return;
     }
-    if (!passed && !chosen && !zone.info().withheld() && !Admission.isSigned(zone)) {
-      long leap = Math.min(Integer.toUnsignedLong(told - present) + MARGIN, Integer.MAX_VALUE);
-      Draft draft = context.ledger().draft(zone.apex());
-      draft.apply(new Delta(Serials.with(draft.soa(), present + (int) leap), List.of(), List.of()));
+    // The earlier life may have got further than this island heard, and than this life has.
+    int furthest = passed ? present : told;
+    int ahead = told - present;
+    int next = present + Math.clamp(ahead + MARGIN, 0, Integer.MAX_VALUE);
+    if (zone == null) {
+      endings.wasShown(apex, furthest, next);
+      return;
+    }
+    if (shared) {
+      ReusedSerials.note(context.store(), apex, first, furthest);
+    }
+    boolean chosen = registry.settings.chosenSerials.contains(apex);
+    if (next != present && !chosen && !zone.info().withheld() && !Admission.isSigned(zone)) {
+      Draft draft = context.ledger().draft(apex);
+      draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
       context.ledger().commit(draft);
     }
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.Scheduler;
@@ -17,6 +19,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
@@ -102,6 +105,20 @@ class RestorationTest {
         island ->
             assertThatThrownBy(() -> endings(island).requireNewerSerial(SHOP))
                 .hasMessageContaining("--keep-serial"));
+  }
+
+  @Test
+  void aToldSerialPassesThatOfTheReplicaWhichTheBackupHeld() {
+    open(
+        restore(form(ZONE, 0, List.of()), LEAP, Map.of()),
+        island -> {
+          byte[] lastShown = Keyspace.SHOWN.key(0).raw(SHOP.wire()).toBytes();
+          island.state().store().put(lastShown, Cbor.encode(new LastShown("luna", 1, 0, 1)));
+          assertThat(endings(island).lastSerial(SHOP)).hasValue(1);
+          endings(island).wasShown(SHOP, 500_000_000, 600_000_000);
+          assertThat(endings(island).lastSerial(SHOP)).hasValue(500_000_000);
+          assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(500_000_001 + LEAP);
+        });
   }
 
   @Test

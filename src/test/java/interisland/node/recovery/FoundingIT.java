@@ -83,6 +83,21 @@ class FoundingIT {
   }
 
   @Test
+  void twoRestoresAfterOneEpochBeginTwoEpochs() throws Exception {
+    long future = 1L << 42;
+    List<Object> restore =
+        List.of("restore", backUp(epoch), config(2), "--after-epoch", future, "--json");
+    long first = Shell.interisland(restore, "--epoch", epoch + 5000).json().path("epoch").asLong();
+    assertThat(first).isGreaterThan(future);
+    assertThat(
+            Shell.interisland(restore, "--epoch", epoch + 10_000, "--replace")
+                .json()
+                .path("epoch")
+                .asLong())
+        .isGreaterThan(first);
+  }
+
+  @Test
   void aFolderIsItsMembersBeforeItHasRun() throws Exception {
     Folders.copy(data(1), data(2));
     assertThat(Shell.interisland("vouch", config(2)).err()).contains("another member");
