@@ -9,7 +9,6 @@ Cause: ShortLeaps.tell names only zones whose origin is the restored island, and
 Run from the root of a checkout. Exits 1 while the fault is there. With --control Luna was never restored."""
 import sys
 
-sys.dont_write_bytecode = True
 from lab import *
 
 Z, control = "lab.earth.", "--control" in sys.argv
