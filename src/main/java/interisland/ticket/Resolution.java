@@ -143,7 +143,10 @@ final class Resolution {
       boolean missing = answer.status() == Answer.Status.MISS;
       Arrival arrival = answer.last().equals(wake.name) ? wake.arrival : Arrival.OTHER;
       if (missing && arrival == Arrival.NO_ZONE) {
-        return new Fate(null, true);
+        // A name that was dropped may have been wanted again since, and then has a wake to come.
+        return replica.format() > 3 && partials.isBeingResolved(answer.last(), question.type())
+            ? new Fate(answer.last(), false)
+            : new Fate(null, true);
       }
       if (missing || arrival == Arrival.OTHER) {
         partials.want(answer.last(), question.type(), !missing);

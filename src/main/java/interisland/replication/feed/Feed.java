@@ -150,6 +150,10 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean owesNote;
 
+    /** How far the origin's clock was ahead at its last heartbeat, at least. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long aheadMs;
+
     /** Of our own feed: whether nothing may leave, as a restore may have lost an order to hide. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean inDoubt;

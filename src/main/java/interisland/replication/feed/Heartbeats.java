@@ -134,6 +134,9 @@ final class Heartbeats {
     long time =
         topology.get().believed(feed.origin, beat.time(), arrivedAt, context.replica().format());
     context.editor().setConfirmedAt(feed.origin, time);
+    if (context.replica().format() > 3) {
+      feed.state.aheadMs = Math.max(0, beat.time() - time);
+    }
     return time;
   }
 
@@ -154,8 +157,7 @@ final class Heartbeats {
         sorted.moved.add(listing);
         Holding holding = feed.holdings.get(old.id());
         if (holding != null) {
-          Holding.Moment moment =
-              new Holding.Moment(old.sequence(), old.trueAt(replicas.beatTime(feed)));
+          Holding.Moment moment = new Holding.Moment(old.sequence(), replicas.trueAt(feed, old));
           feed.holdings.put(old.id(), holding.awaiting(moment));
         }
       } else {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * the move first. It acts from format 4, while a command is applied.
  */
 record HiddenMoves(Context context, Registry registry) {
+  /** Each name takes one of the new origin's patterns, so few go to zones that are gone. */
+  private static final int MAX_REMOVED = 100;
+
   /** A suffix that came to us from this island. */
   record Gain(Name suffix, String island, long at) {}
 
@@ -171,10 +174,29 @@ record HiddenMoves(Context context, Registry registry) {
     }
     NavigableSet<Name> suffixes = state().ceded.remove(heir);
     if (format > 3) {
-      send(heir, apexes.stream().filter(registry::isHidden), Control.Hidden::new);
-      send(heir, suffixes == null ? Stream.empty() : suffixes.stream(), Control.Ceded::new);
+      NavigableSet<Name> left = new TreeSet<>(apexes);
+      left.removeIf(apex -> !registry.isHidden(apex));
+      List<Name> told = foremost(left);
+      told.forEach(left::remove);
+      send(heir, told.stream(), Control.Hidden::new);
+      // Where a name is left out, the new origin goes on holding back the zones that it adds.
+      Stream<Name> complete =
+          (suffixes == null ? Stream.<Name>empty() : suffixes.stream())
+              .filter(suffix -> left.stream().noneMatch(apex -> apex.isWithin(suffix)));
+      send(heir, complete, Control.Ceded::new);
     }
     return true;
+  }
+
+  /** The zones that we have or that a pattern names, and then some of the removed ones. */
+  private List<Name> foremost(NavigableSet<Name> apexes) {
+    NavigableSet<Name> current = new TreeSet<>(registry.moves.ceded);
+    registry.settings.hidden.forEach(pattern -> current.add(pattern.name()));
+    return Stream.concat(
+            apexes.stream().filter(current::contains),
+            apexes.stream().filter(apex -> !current.contains(apex)).limit(MAX_REMOVED))
+        .limit(Choice.MAX_PATTERNS)
+        .toList();
   }
 
   private void send(

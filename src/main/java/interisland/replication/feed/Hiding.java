@@ -133,10 +133,15 @@ final class Hiding {
     registry.get().vetting.finishEntry().forEach(released);
   }
 
-  /** An old origin has named all that it hid under these suffixes. */
+  /**
+   * An old origin has named all that it hid under these suffixes. With no pattern to spare, some
+   * may not be hidden here, so its word then ends no doubt.
+   */
   void ceded(String island, List<ZonePattern> suffixes) {
     followMoves();
-    registry.get().vetting.answered(island, suffixes).forEach(released);
+    if (registry.get().settings.hidden.size() < Choice.MAX_PATTERNS) {
+      registry.get().vetting.answered(island, suffixes).forEach(released);
+    }
   }
 
   /** On an order to publish: lets out the zones that await their old island. Says if any did. */

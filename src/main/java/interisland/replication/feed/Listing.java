@@ -65,7 +65,7 @@ record Listing(long id, Shape shape, long sequence, long confirmedAt) {
     return id == other.id && apex().equals(other.apex()) && shape.epoch() == other.shape.epoch();
   }
 
-  /** When this sequence was the newest, given the time of the heartbeat that listed it. */
+  /** When this sequence was the newest by the origin's clock, given its heartbeat's time. */
   long trueAt(long beatTime) {
     return confirmedAt == ZoneInfo.WITH_ORIGIN ? beatTime : Math.min(confirmedAt, beatTime);
   }

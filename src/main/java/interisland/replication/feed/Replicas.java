@@ -252,7 +252,7 @@ final class Replicas {
         new ZoneInfo(
             feed.origin,
             listing.shape().staleAfterMs(),
-            Math.min(confirmedAt, beatTime(feed)),
+            believed(feed, confirmedAt),
             !confirmed,
             // Sequences say nothing about two sides of a fork, so their serials must be compared.
             old.info().barred() || feed.state.forked.contains(id));
@@ -293,7 +293,7 @@ final class Replicas {
       }
       if (sequence >= listing.sequence()) {
         boolean withOrigin = listing.confirmedAt() == ZoneInfo.WITH_ORIGIN;
-        confirmedAt = withOrigin ? ZoneInfo.WITH_ORIGIN : listing.trueAt(beatTime(feed));
+        confirmedAt = withOrigin ? ZoneInfo.WITH_ORIGIN : trueAt(feed, listing);
       }
       if (awaited.size() < holding.awaited().size()) {
         feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
@@ -313,6 +313,19 @@ final class Replicas {
         listener.zoneChanged(listing.apex());
       }
     }
+  }
+
+  /** When a listing's sequence was the newest, by our own clock. */
+  long trueAt(Feed feed, Listing listing) {
+    return listing.confirmedAt() == ZoneInfo.WITH_ORIGIN
+        ? beatTime(feed)
+        : believed(feed, listing.confirmedAt());
+  }
+
+  /** A time that the origin states, moved back as far as its last heartbeat's was. */
+  private long believed(Feed feed, long stated) {
+    long ahead = feed.state.aheadMs;
+    return Math.min(ahead == 0 ? stated : Math.max(0, stated - ahead), beatTime(feed));
   }
 
   /** The time of the last heartbeat, as far as our own clock believes it. */

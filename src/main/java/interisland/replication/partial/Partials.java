@@ -304,6 +304,17 @@ public final class Partials implements StateModule<PartialCommand> {
         || (origin != null && origin.isOutstanding(name));
   }
 
+  /** Whether our own resolver is to bring a missing name. It changes nothing. */
+  public boolean isBeingResolved(Name name, int type) {
+    Zones zones = replica.zones().snapshot();
+    Name anchor = Misses.anchor(zones, name, type, replica.format());
+    Zone zone = Misses.source(zones, anchor, replica.format());
+    return replica.island().equals(Misses.islandOf(zones, anchor))
+        && zone != null
+        && !zone.whole()
+        && resolver.isComing(zone.apex(), name);
+  }
+
   /** Keeps the held names of an answer for at least as long as an answered ticket is kept. */
   public void pin(Answer answer) {
     for (Answer.Source source : answer.zones()) {

@@ -227,7 +227,13 @@ final class ReplyReader {
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked =
             late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
-        seal(origin, section, checked, reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt);
+        long aheadMs = replica.format() > 3 ? Math.max(0, reply.time() - confirmedAt) : 0;
+        seal(
+            origin,
+            section,
+            checked,
+            reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt,
+            aheadMs);
       } else {
         remove(origin, section);
       }
@@ -294,7 +300,8 @@ final class ReplyReader {
         && !origin.island.equals(Misses.islandOf(zones, name));
   }
 
-  private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt) {
+  /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
+  private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
@@ -316,7 +323,7 @@ final class ReplyReader {
     long own =
         seal.confirmedAt() == ZoneInfo.WITH_ORIGIN
             ? confirmedAt
-            : believed(origin, seal.confirmedAt());
+            : believed(origin, seal.confirmedAt() - aheadMs);
     // Later heartbeats do not vouch for a zone that the origin has stopped telling of.
     boolean follows = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN && !seal.last();
     if (!follows && own == ZoneInfo.WITH_REPLIES) {

@@ -143,6 +143,24 @@ class OutsideTest {
   }
 
   @Test
+  void aDropRefusesNoTicketOnceItsNameIsWantedAgain() {
+    Name name = Name.of("www.earth.");
+    broken.add("www.earth.");
+    String ticket = earth.ask("www.earth.");
+    earth.replica.entry(
+        () -> {
+          outside.unused(APEX, name);
+          earth.partials.want(name, Type.A, false);
+        });
+    world.settle();
+    assertThat(earth.isAnswered(ticket)).isFalse();
+
+    broken.clear();
+    assertThat(world.scheduler.runUntil(() -> earth.isAnswered(ticket), 120_000)).isTrue();
+    assertThat(earth.lookUp("www.earth.").status()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void onlyATypeThatWasAskedForIsEverDenied() {
     broken.add("www.earth.MX");
     fetch(mars, "www.earth.");

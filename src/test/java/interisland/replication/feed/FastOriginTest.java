@@ -1,0 +1,41 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
+import interisland.zone.ZoneInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Earth's clock is an hour ahead, and its zone's primary has been silent for ten minutes. */
+class FastOriginTest {
+  private static final long SILENT_MS = 600_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFollowedZoneIsAsOldAsAtItsOrigin(boolean whole) {
+    Archipelago sea = new Archipelago("earth-mars");
+    Island earth = sea.found("earth");
+    var _ = earth.addPartials();
+    earth.clockErrorMs = 3_600_000;
+    long confirmedAt = sea.now() + earth.clockErrorMs - SILENT_MS;
+    ZoneInfo info = new ZoneInfo("earth", 400_000, confirmedAt, false);
+    earth.replica.entry(
+        () ->
+            earth.ledger.create(
+                Archipelago.zone("shop.earth.", 3, 1), info, earth.replica.state.epoch()));
+    sea.run(5000);
+    Island mars = whole ? sea.found("mars", "shop.earth.") : sea.found("mars");
+    Partials partials = mars.addPartials();
+    if (!whole) {
+      mars.replica.entry(() -> partials.want(Name.of("host1.shop.earth."), Type.A, false));
+    }
+    sea.run(70_000);
+
+    assertThat(mars.zone("shop.earth.").soa()).isNotNull();
+    assertThat(mars.ageMs("shop.earth.")).isBetween(SILENT_MS, SILENT_MS + 90_000);
+  }
+}
