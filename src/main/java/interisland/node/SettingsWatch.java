@@ -71,7 +71,8 @@ final class SettingsWatch {
     folder = config.data();
     alarms = new Conditions(island.state().alarms(), 1);
     configured = Setting.allOf(config);
-    settled = SettingsFile.read(folder);
+    Set<Setting> noted = SettingsFile.read(folder);
+    settled = noted == null ? null : ZoneEdits.followMoves(noted, configured);
     if (settled != null && settled.stream().anyMatch(Setting::isWholeFederation)) {
       settled = new HashSet<>(settled);
       settled.removeIf(Setting::isWholeFederation);

@@ -2,10 +2,12 @@ package interisland.node;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.node.config.Setting;
 import interisland.node.config.ZoneSource;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
+import java.io.File;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,24 @@ record ZoneEdits(Map<String, List<Name>> apexes, Set<String> unreadable) {
       }
     }
     return edits;
+  }
+
+  /** The settled items, with each path that has only moved, as with its site, in its new place. */
+  static Set<Setting> followMoves(Set<Setting> settled, Set<Setting> configured) {
+    return settled.stream()
+        .map(
+            old ->
+                old.key().equals(Setting.ZONES) && !configured.contains(old)
+                    ? configured.stream().filter(now -> hasMoved(old, now)).findFirst().orElse(old)
+                    : old)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hasMoved(Setting old, Setting now) {
+    return now.key().equals(old.key())
+        && now.digest().equals(old.digest())
+        && new File(now.subject()).getName().equals(new File(old.subject()).getName())
+        && !new File(old.subject()).exists();
   }
 
   /**

@@ -81,6 +81,9 @@ class CleanHopTest {
   void aLossOnAThinHopCostsNoRoundTrip() {
     bitsPerSecond = 9600;
     open(5, 10);
+    // This one spends the spare copy that an idle link has saved up.
+    requestArrivesWithin(2 * SECOND);
+    space.run(7 * SECOND);
     lose(there, 1);
     requestArrivesWithin(2 * SECOND);
   }
