@@ -77,15 +77,18 @@ class CleanHopTest {
     requestArrivesWithin(2 * SECOND);
   }
 
-  @Test
-  void aLossOnAThinHopCostsNoRoundTrip() {
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "4, 1", "4, 2"})
+  void aLossOnAThinHopCostsNoRoundTrip(int heartbeats, int datagrams) {
     bitsPerSecond = 9600;
-    open(5, 10);
-    // This one spends the spare copy that an idle link has saved up.
-    requestArrivesWithin(2 * SECOND);
-    space.run(7 * SECOND);
-    lose(there, 1);
-    requestArrivesWithin(2 * SECOND);
+    open(5, heartbeats);
+    for (int i = 0; i < 2; i++) {
+      requestArrivesWithin(2 * SECOND);
+      b.write("a", Channel.REPLY, 1, 150);
+      space.run(17 * SECOND);
+    }
+    lose(there, datagrams);
+    requestArrivesWithin(4 * SECOND);
   }
 
   @Test
