@@ -252,6 +252,35 @@ class AstrayTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void removingTheWrongOneOfTwoEndsTheRefusal(boolean inZones, boolean leads) {
+    start(2);
+    Machine odd = leads ? site.leader().orElseThrow() : follower();
+    Machine right = third(odd, odd);
+    if (inZones) {
+      changeRecord(odd);
+      fitHeadToRecords(odd);
+    } else {
+      state(odd).store().put(ROW, new byte[1]);
+      world.await(odd.gateway().cluster().pinCheckpoint()).close();
+    }
+    world.run(2 * PATIENCE_MS);
+    assertThat(ticketCalls(right).getFirst()).isEqualTo(Refusal.Reason.UNAVAILABLE);
+
+    world.await(right.gateway().cluster().remove(odd.member.name()));
+    for (int ms = 0; ms < 2000; ms += 10) {
+      world.run(10);
+      assertThat(shown(odd)).doesNotContain(WRONG);
+    }
+    odd.kill();
+    world.run(PATIENCE_MS);
+    assertThat(shown(right)).containsExactly(RIGHT);
+    assertThat(ticketCalls(right)).doesNotContain(Refusal.Reason.UNAVAILABLE);
+    assertThat(alarms(right)).doesNotContain("members-differ");
+    update(right);
+  }
+
   /** Gives the follower whose checkpoint has the row. The other follower copies the leader. */
   private Machine disputeRow(byte[] row) {
     start(3);

@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import interisland.base.codec.Sha256;
 import interisland.base.time.Loop;
+import interisland.cluster.raft.Member;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +38,7 @@ public final class Fence implements Views {
   private final FenceCodec receivingWire;
   private final AtomicBoolean stepQueued = new AtomicBoolean();
   private final long beatChannel;
+  private final long votersChannel;
   private volatile long beats;
   private volatile Consumer<List<PassedQuery>> answerer =
       queries -> queries.forEach(PassedQuery::fail);
@@ -44,6 +46,7 @@ public final class Fence implements Views {
   // The loop owns these.
   private final FenceCodec wire;
   private final Reads reads;
+  private final Reads voterReads;
   private final Passing passing;
   private final DatagramPacker answers;
   private long announced;
@@ -58,7 +61,9 @@ public final class Fence implements Views {
     this.receivingWire = new FenceCodec(register);
     this.wire = new FenceCodec(register);
     this.beatChannel = random.nextLong();
-    this.reads = new Reads(register, loop, network, random.nextLong());
+    this.votersChannel = ~beatChannel;
+    this.reads = new Reads(register, register::mayAnswer, loop, network, random.nextLong());
+    this.voterReads = new Reads(register, register::reachesQuorum, loop, network, votersChannel);
     this.passing =
         new Passing(
             register,
@@ -98,7 +103,7 @@ public final class Fence implements Views {
 
   /** Rounds for a thread that sends from, and receives on, a socket of its own. */
   public synchronized Rounds newRounds(FenceNetwork socket, Rounds.Listener listener) {
-    return new Rounds(register, socket, random.nextLong(), listener);
+    return new Rounds(register, register::mayAnswer, socket, random.nextLong(), listener);
   }
 
   /**
@@ -126,7 +131,9 @@ public final class Fence implements Views {
             FenceMessage.NO_BODY);
       }
       case FLOOR -> {
-        if (message.channel() != beatChannel) {
+        if (message.channel() == votersChannel) {
+          loop.execute(() -> voterReads.receive(message));
+        } else if (message.channel() != beatChannel) {
           loop.execute(() -> reads.receive(message));
         } else if (peer != null && beats - message.number() <= 2) {
           register.compare(message.position());
@@ -146,7 +153,12 @@ public final class Fence implements Views {
 
   @Override
   public CompletableFuture<View> readAtLeast(long position) {
-    return submit(position, false).thenApply(Optional::orElseThrow);
+    return reads.submit(position, false).thenApply(Optional::orElseThrow);
+  }
+
+  /** The voters that a read would show. They are given even while the views are withheld. */
+  public CompletableFuture<List<Member>> readVoters() {
+    return voterReads.submit(0, false).thenApply(view -> view.orElseThrow().voters());
   }
 
   /** As {@link #read}, but empty if the node is left behind: then {@link #pass} the query. */
@@ -156,7 +168,7 @@ public final class Fence implements Views {
     }
     return register.leftBehind(loop.nanos())
         ? CompletableFuture.completedFuture(Optional.empty())
-        : submit(0, true);
+        : reads.submit(0, true);
   }
 
   /** Has a peer answer queries. Those that none answers soon fail. */
@@ -186,15 +198,6 @@ public final class Fence implements Views {
   @Override
   public boolean mayAnswer() {
     return register.mayAnswer() && !register.catchingUp();
-  }
-
-  private CompletableFuture<Optional<View>> submit(long position, boolean prompt) {
-    if (!register.mayAnswer()) {
-      return CompletableFuture.failedFuture(Reads.noMajority());
-    }
-    Reads.Read read = new Reads.Read(position, prompt, loop.nanos(), new CompletableFuture<>());
-    loop.execute(() -> reads.add(read));
-    return read.result();
   }
 
   /** The answer goes to the peer's own address, so a replayed query tells its sender nothing. */
@@ -230,6 +233,7 @@ public final class Fence implements Views {
       }
     }
     reads.step();
+    voterReads.step();
     long offered = Objects.requireNonNull(register.offer()).view().position();
     if (offered < announced && !recheckSet) {
       recheckSet = true;
@@ -263,9 +267,10 @@ public final class Fence implements Views {
       }
     }
     if (offer.quorum().spansChange()) {
-      read(); // seals the change while the old members are still there
+      readVoters(); // seals the change while the old members are still there
     }
     reads.expire(false);
+    voterReads.expire(false);
     passing.expire(loop.nanos());
   }
 

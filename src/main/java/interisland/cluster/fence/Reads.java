@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads that end in futures, gathered into shared rounds. The fence loop owns it. */
@@ -33,6 +34,7 @@ final class Reads {
       long position, boolean prompt, long since, CompletableFuture<Optional<View>> result) {}
 
   private final Register register;
+  private final BooleanSupplier mayRead;
   private final Loop loop;
   private final Rounds rounds;
   private final PriorityQueue<Read> early =
@@ -44,10 +46,11 @@ final class Reads {
   private boolean stepQueued;
   private boolean timerSet;
 
-  Reads(Register register, Loop loop, FenceNetwork network, long channel) {
+  Reads(Register register, BooleanSupplier mayRead, Loop loop, FenceNetwork network, long channel) {
     this.register = register;
+    this.mayRead = mayRead;
     this.loop = loop;
-    this.rounds = new Rounds(register, network, channel, this::settled);
+    this.rounds = new Rounds(register, mayRead, network, channel, this::settled);
   }
 
   static Refusal noMajority() {
@@ -56,7 +59,17 @@ final class Reads {
         "this node cannot prove that it is current: it is catching up or cannot reach a majority");
   }
 
-  void add(Read read) {
+  /** Any thread may call this. */
+  CompletableFuture<Optional<View>> submit(long position, boolean prompt) {
+    if (!mayRead.getAsBoolean()) {
+      return CompletableFuture.failedFuture(noMajority());
+    }
+    Read read = new Read(position, prompt, loop.nanos(), new CompletableFuture<>());
+    loop.execute(() -> add(read));
+    return read.result();
+  }
+
+  private void add(Read read) {
     if (waiting >= MAX_WAITING) {
       read.result()
           .completeExceptionally(
@@ -119,7 +132,7 @@ final class Reads {
    */
   void expire(boolean stranded) {
     long now = loop.nanos();
-    boolean cutOff = !register.mayAnswer();
+    boolean cutOff = !mayRead.getAsBoolean();
     early.removeIf(read -> (cutOff || now - read.since() > OFFER_NANOS) && refuse(read));
     if (register.leftBehind(now)) {
       begun.forEach(

@@ -289,6 +289,12 @@ final class Register {
         && current.quorum().withinReach();
   }
 
+  /** Whether a round could end, even if its view is withheld. */
+  boolean reachesQuorum() {
+    Offer current = offer;
+    return current != null && current.quorum().withinReach();
+  }
+
   void withhold(long through) {
     withheldThrough = through;
   }

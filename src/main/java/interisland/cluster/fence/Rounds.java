@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class Rounds {
   }
 
   private final Register register;
+  private final BooleanSupplier mayRead;
   private final FenceNetwork network;
   private final Listener listener;
   private final FenceCodec wire;
@@ -75,8 +77,14 @@ public final class Rounds {
   private final long[] owingSince = new long[Integer.SIZE];
   private @Nullable Quorum timed;
 
-  Rounds(Register register, FenceNetwork network, long channel, Listener listener) {
+  Rounds(
+      Register register,
+      BooleanSupplier mayRead,
+      FenceNetwork network,
+      long channel,
+      Listener listener) {
     this.register = register;
+    this.mayRead = mayRead;
     this.network = network;
     this.listener = listener;
     this.wire = new FenceCodec(register);
@@ -89,7 +97,7 @@ public final class Rounds {
     if (begun++ == settled) {
       progress(now);
     }
-    if (register.mayAnswer()) {
+    if (mayRead.getAsBoolean()) {
       start(now, false);
     } else {
       refuseAll();
@@ -162,7 +170,7 @@ public final class Rounds {
       secondPhase(now);
     } else if (now - tickAt < 0) {
       return;
-    } else if (!register.mayAnswer()) {
+    } else if (!mayRead.getAsBoolean()) {
       refuseAll();
     } else if (awaitingView) {
       progress(now);

@@ -120,6 +120,14 @@ final class Comparer {
     dissent.drop(this::hasYielded);
   }
 
+  /** This node is the only voter left, so no comparison will come that could end a dispute. */
+  void leftAlone() {
+    own = null;
+    if (disputed) {
+      endDispute();
+    }
+  }
+
   private boolean hasYielded(Member member) {
     PeerMessage.Hello hello = peers.current(member);
     return hello != null

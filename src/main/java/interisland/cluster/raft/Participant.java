@@ -492,7 +492,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void compareIfDue() {
-    if (raft != null && leads() && format.getAsInt() > 2 && raft.voters().size() > 1) {
+    if (raft == null || !leads()) {
+      return;
+    }
+    if (raft.voters().size() == 1) {
+      comparer.leftAlone();
+    } else if (format.getAsInt() > 2) {
       Operation.Compare slice = comparer.due(applier.applied(), raft.last());
       if (slice != null) {
         raft.append(slice.encode());

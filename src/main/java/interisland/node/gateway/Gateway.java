@@ -12,7 +12,6 @@ import interisland.cluster.raft.Environment;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.SideJournal;
 import interisland.cluster.state.IslandState;
-import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
@@ -196,8 +195,7 @@ public final class Gateway {
   /** The voters that both the fence and the tickets' journals count; none while they differ. */
   private CompletableFuture<List<Member>> settledVoters() {
     return fence
-        .read()
-        .thenApply(View::voters)
+        .readVoters()
         .thenApply(voters -> island.tickets().journalsFollow(voters) ? voters : List.of());
   }
 
