@@ -1,8 +1,8 @@
 # A dispute in one slice hides a wrong ticket in another
 
-Script: `dispute_in_one_slice_hides_wrong_ticket`. Found by the independent check of the cluster's fixes. **Open.**
+Found by the independent check of the cluster's fixes. **Open.** No script shows it reliably.
 
-**How it shows.** Two gateways have 40,000 pending tickets, and one ticket's name changes in the memory of one. `members-differ` names only the link's table, and the wrong member goes on saying 404 for the ticket. The script passes if the first slice that differs also holds the ticket's row.
+**How it showed.** Two gateways had 20,000 pending tickets, and one ticket's name changed in the memory of one. `members-differ` named only the link's table, and the wrong member said 404 for the ticket under that alarm for about 5 s, in three runs of three. It refused once a ticket table differed too.
 
 **Cause.** A slice that differs is compared again until it is settled. So the other slices are not reached, and only the tables that differ in that slice are refused.
 
