@@ -191,7 +191,7 @@ final class Fetcher {
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              return OverrideFilter.repeatsOverride(replica, name, finding.verdict())
+              return OverrideFilter.repeatsOverride(replica, zone.apex, name, finding.verdict())
                   ? look.fail("it repeats this island's override")
                   : look.take(finding, failures);
             },

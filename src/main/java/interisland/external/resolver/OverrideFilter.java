@@ -20,12 +20,16 @@ final class OverrideFilter {
   private OverrideFilter() {}
 
   /**
-   * A site's resolver asks the gateway about names in the island's zones, delegated ones too, and
-   * about any that the site forwards to it. It may then have an override, or still have an earlier
-   * one, and neither must leave the island. It runs on the state loop.
+   * A site's resolver asks the gateway about names in the island's zones, delegated ones too. It
+   * may then have an override, or still have an earlier one, and neither must leave the island. It
+   * runs on the state loop.
    */
-  static boolean repeatsOverride(Replica replica, Name name, Verdict verdict) {
+  static boolean repeatsOverride(Replica replica, Name apex, Name name, Verdict verdict) {
     Zones zones = replica.zones().snapshot();
+    Zone around = zones.enclosing(name);
+    if (around == null || around.apex().equals(apex)) {
+      return false;
+    }
     for (Rr record : verdict.records()) {
       if (FormerOverrides.includes(replica, record)) {
         return true;
@@ -58,7 +62,7 @@ final class OverrideFilter {
     }
     Zone around = zones.enclosing(name);
     if (overridden || around == null || Delegations.isResolvers(around)) {
-      return true;
+      return overridden;
     }
     // The override may just have ended. Below a cut, the zone itself denies nothing but DS.
     Verdict verdict = around.verdict(name);

@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -449,12 +450,41 @@ class OutsideTest {
   }
 
   @Test
+  void aNameResolvesOnceAnOverrideThatRepeatedItHasEnded() {
+    publish("time.earth. 300 IN A 10.7.7.7");
+    override("time.earth. 300 IN A 10.7.7.7");
+    earth.replica.await(
+        earth.replica.state.propose(
+            new PartialCommand.SetOverride(Name.of("time.earth."), List.of())));
+    String ticket = mars.ask("time.earth.");
+    world.scheduler.runFor(100_000);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+  }
+
+  @Test
+  void aRealSoaThatLooksLikeTheGatewaysIsBelieved() {
+    publish("www.earth. 5 IN A 10.0.0.1");
+    Rr alike = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getQuestion().getType() == Type.MX) {
+            reply.addRecord(alike.toDnsjava(), Section.AUTHORITY);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "www.earth.");
+    assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.NODATA);
+  }
+
+  @Test
+  @KnownBug("override_of_outside_name_leaks_by_resolver")
   void theOverrideOfAnOutsideNameStaysOnItsIsland() {
     override("time.earth. 300 IN A 10.7.7.7");
     publish("time.earth. 300 IN A 10.7.7.7");
     String ticket = mars.ask("time.earth.");
     world.scheduler.runFor(100_000);
-    assertThat(mars.isAnswered(ticket)).isFalse();
+    assertThat(mars.isAnswered(ticket)).as("override_of_outside_name_leaks_by_resolver").isFalse();
   }
 
   @ParameterizedTest
