@@ -10,7 +10,7 @@ Script: `second_suffix_is_denied_by_resolver`. Found by the independent check of
 
 **Test.** `ZoneAboveTest.aSuffixStillBarsTheRootZone`. Without the fix it gets NXDOMAIN.
 
-**Cost.** A zone that was merged into a whole root or `arpa.` zone was refused, until [that was mended](merged-into-a-catch-all.md).
+**Cost.** A zone that is merged into a whole root or `arpa.` zone is refused until its suffix is given up. That is [open](merged-into-a-catch-all.md).
 
 ## What the independent checks tried
 

@@ -381,34 +381,13 @@ final class Successions {
         && owner(claim.suffix().parent()).equals(claim.island())
         // An older origin stops at the suffix, so no request would bring the zone above.
         && !context.post().isKnownToBeBelow(claim.island(), 4)
-        && (!isOnlyInCatchAlls(claim.suffix()) || mayBeMerged(claim));
-  }
-
-  private boolean isOnlyInCatchAlls(Name suffix) {
-    return registry.settings.claims.stream()
-        .map(Claim::suffix)
-        .filter(suffix.parent()::isWithin)
-        .allMatch(LocalZones.CATCH_ALLS::contains);
-  }
-
-  /**
-   * A catch-all's zone is usually a resolver's or a copy of the outside's, which would deny the
-   * names above our zones. So it must be whole, and have the suffix. Without a copy of it, we must
-   * ask.
-   */
-  private boolean mayBeMerged(Claim claim) {
-    for (Name apex = claim.suffix(); !apex.isRoot(); ) {
-      apex = apex.parent();
-      Zone zone = context.zone(apex);
-      if (zone != null) {
-        Listing listing = listing(claim.island(), apex);
-        return zone.info().origin().equals(claim.island())
-            && (zone.whole()
-                ? zone.exists(claim.suffix())
-                : listing != null && listing.shape().whole());
-      }
-    }
-    return false;
+        // A catch-all's zone is usually a resolver's, which would deny the names above our zones.
+        && registry.settings.claims.stream()
+            .map(Claim::suffix)
+            .anyMatch(
+                outer ->
+                    claim.suffix().parent().isWithin(outer)
+                        && !LocalZones.CATCH_ALLS.contains(outer));
   }
 
   private SortedSet<Name> awaited() {

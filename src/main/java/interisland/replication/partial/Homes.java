@@ -1,7 +1,6 @@
 package interisland.replication.partial;
 
 import interisland.dns.Name;
-import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -26,26 +25,11 @@ record Homes(String island, Zones zones, Subscriptions subscriptions, int format
         homes.add(zone);
       }
     }
-    if (homes.size() == 1 && wouldDenySuffix(homes.getFirst(), name)) {
-      return List.of();
-    }
     Zone resolver = homes.isEmpty() ? null : resolving(homes.getFirst(), name);
     if (resolver != null && !homes.contains(resolver)) {
       homes.add(resolver);
     }
     return homes;
-  }
-
-  /** An island that holds a catch-all's zone in part cannot know that our suffix bars it. */
-  private boolean wouldDenySuffix(Zone above, Name name) {
-    Claim claim = zones.claim(name);
-    return subscriptions.replica.format() > 3
-        && claim != null
-        && claim.suffix().equals(name)
-        && claim.island().equals(island)
-        && !claim.awaited()
-        && above.whole()
-        && !above.exists(name);
   }
 
   /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */

@@ -54,7 +54,7 @@ final class Subscriptions implements Ledger.Listener {
 
   final Watches watches;
   final Ledger ledger;
-  final Replica replica;
+  private final Replica replica;
   private final Store store;
   private final Endings endings;
   final ZoneLists lists;
