@@ -363,6 +363,18 @@ class EarlierLifeTest {
         .isEqualTo(ReusedSerials.Reuse.POSSIBLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soMayThoseAfterOneThatIsKeptInPlaceOfALeap(boolean restored) {
+    start(Neighbour.WHOLE);
+    if (restored) {
+      restore(backUp());
+    }
+    add(SHOP, 1, true);
+    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 3))
+        .isEqualTo(restored ? ReusedSerials.Reuse.POSSIBLE : ReusedSerials.Reuse.NONE);
+  }
+
   @Test
   void aZoneThatTheBackupLacksIsAddedPastTheSerialThatANeighbourHolds() {
     start(Neighbour.WHOLE);

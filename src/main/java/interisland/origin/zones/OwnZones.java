@@ -12,6 +12,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
+import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
@@ -173,15 +174,11 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     Name apex = add.apex();
     Upload before = new Upload(add.upload(), add.index());
     checkFollows(apex, before);
+    boolean keepSerial = Boolean.TRUE.equals(add.keepSerial());
     ZoneAssembly assembly =
-        uploads.take(
-            apex,
-            before,
-            add.part(),
-            add.last(),
-            numbering(apex, Boolean.TRUE.equals(add.keepSerial())));
+        uploads.take(apex, before, add.part(), add.last(), numbering(apex, keepSerial));
     if (add.last()) {
-      return create(assembly.result(), add.staleAfterMs());
+      return create(assembly.result(), add.staleAfterMs(), keepSerial);
     }
     assembly.check();
     uploads.keep(apex, before, add.part(), false, assembly);
@@ -208,7 +205,8 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
             .assemblyAt(
                 install.apex(), upload, true, numbering(install.apex(), install.keepSerial()))
             .result(),
-        install.staleAfterMs());
+        install.staleAfterMs(),
+        install.keepSerial());
   }
 
   private void checkFollows(Name apex, Upload before) {
@@ -234,10 +232,13 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     return keepSerial ? null : endings.numbering(apex);
   }
 
-  private int create(Ledger.Copy copy, long staleAfterMs) {
+  private int create(Ledger.Copy copy, long staleAfterMs, boolean keepSerial) {
     Zone built = copy.built();
     Name apex = built.apex();
     ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
+    if (keepSerial && endings.firstSerial(apex, serial(built)) != serial(built)) {
+      ReusedSerials.suspect(replica, apex, serial(built));
+    }
     endings.begin(copy, info);
     Zone added = own(apex);
     filed.begin(added, added.head().sequence());
