@@ -410,7 +410,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preload-in-forgotten-zone-is-dropped` | fixed | [notes](bugs/preload-in-forgotten-zone-is-dropped.md) |
 | `full-disk-test-assumed-equal-nodes` | fixed | [notes](bugs/full-disk-test-assumed-equal-nodes.md) |
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
-| `merged-into-a-catch-all` | fixed | [notes](bugs/merged-into-a-catch-all.md) |
+| `merged-into-a-catch-all` | open; a fix was undone | [notes](bugs/merged-into-a-catch-all.md) |
 | `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
 | `hidden-fork-behind-older-hub` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
 | `hidden-moved-to-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
@@ -435,6 +435,44 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `hidden-moved-to-a-new-island` | open | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
+| `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
+| `expired_first_answer_is_fresh` | fixed | [notes](bugs/expired_first_answer_is_fresh.md) |
+| `fast_origin_clock_freshens_followed_zone` | fixed | [notes](bugs/fast_origin_clock_freshens_followed_zone.md) |
+| `hub_forgets_preloaded_name` | fixed | [notes](bugs/hub_forgets_preloaded_name.md) |
+| `hub_loses_held_names_in_blackout` | fixed | [notes](bugs/hub_loses_held_names_in_blackout.md) |
+| `hub_takes_fork_without_adoption` | fixed | [notes](bugs/hub_takes_fork_without_adoption.md) |
+| `moved_zone_added_after_restore_ignores_told_serial` | fixed | [notes](bugs/moved_zone_added_after_restore_ignores_told_serial.md) |
+| `names_drop_refuses_new_tickets` | fixed | [notes](bugs/names_drop_refuses_new_tickets.md) |
+| `override_denies_types_by_resolver` | fixed | [notes](bugs/override_denies_types_by_resolver.md) |
+| `removed_hidden_zone_leaks_by_resolver` | fixed | [notes](bugs/removed_hidden_zone_leaks_by_resolver.md) |
+| `removed_member_keeps_last_gateway_refusing` | fixed | [notes](bugs/removed_member_keeps_last_gateway_refusing.md) |
+| `removed_zone_takes_neighbours_old_serial` | fixed | [notes](bugs/removed_zone_takes_neighbours_old_serial.md) |
+| `removed_zones_crowd_out_hidden_zone` | fixed | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
+| `resolver_zone_forgets_its_bound` | fixed | [notes](bugs/resolver_zone_forgets_its_bound.md) |
+| `root_zone_denies_suffix_at_partial_replica` | fixed | [notes](bugs/root_zone_denies_suffix_at_partial_replica.md) |
+| `second_restore_after_epoch_repeats_epoch` | fixed | [notes](bugs/second_restore_after_epoch_repeats_epoch.md) |
+| `secondary_ahead_of_neighbour_mixes_two_lives` | fixed | [notes](bugs/secondary_ahead_of_neighbour_mixes_two_lives.md) |
+| `secondary_mixes_zone_added_again_after_restore` | fixed | [notes](bugs/secondary_mixes_zone_added_again_after_restore.md) |
+| `zone_added_after_restore_is_sent_back` | fixed | [notes](bugs/zone_added_after_restore_is_sent_back.md) |
+| `zone_removed_after_restore_gets_no_margin` | fixed | [notes](bugs/zone_removed_after_restore_gets_no_margin.md) |
+| `hidden_zone_leaks_after_two_moves` | open | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
+| `moved_hidden_resolver_zone_leaks` | open | [notes](bugs/moved_hidden_resolver_zone_leaks.md) |
+| `restored_old_origin_shows_older_serial` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
+| `restored_replica_shows_old_origins_copy` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
+| `update_waits_when_leader_cannot_hear_follower` | open | [notes](bugs/update_waits_when_leader_cannot_hear_follower.md) |
+| `zone_hidden_after_rollback_stays_served` | open | [notes](bugs/zone_hidden_after_rollback_stays_served.md) |
+| `dispute_in_one_slice_hides_wrong_ticket` | open, with no test | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
+| `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `later-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
+| `override_of_outside_name_leaks_by_resolver` | open; a fix was undone | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
+| `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
+| `localhost_soa_is_taken_for_override` | fixed | [notes](bugs/localhost_soa_is_taken_for_override.md) |
+| `short_ttl_stays_expired_after_outage` | open | [notes](bugs/short_ttl_stays_expired_after_outage.md) |
+| `clean_thin_link_waits_after_one_loss` | fixed | [notes](bugs/clean_thin_link_waits_after_one_loss.md) |
+| `wiped_relay_gets_large_plan_slowly` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `moved_site_folder_raises_false_alarm` | fixed | [notes](bugs/moved_site_folder_raises_false_alarm.md) |
+| `replace_by_latest_member_only_removes` | open | [notes](bugs/replace_on_grown_island_only_removes.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -499,7 +537,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
 | K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | open: `gateways_fail_in_turn_in_a_drain` |  |
-| K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | fixed |  |
+| K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | partly fixed |  |
 | K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
 | K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
 | K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | [no fix is known](limits-without-a-fix.md) |  |

@@ -14,3 +14,5 @@ The wait on the state loop goes in steps of a second, and ends when it is no lon
 **Tests.** `TicketsTest.longPollsThatNobodyWaitsForGiveUpTheirPlaces`, `FloodTest.aWaitLearnsThat…` for both protocols, and `PresenceTest.aRequestThatWasReadAheadIsServed`.
 
 **Cost.** A read and a timer a second for each waiting call. A client that closes only its sending side gets an empty list early. A client whose machine vanishes without a word still keeps its place until the wait ends.
+
+**An independent check reports:** "I hung up on 64 polls over TLS in HTTP/1.1 and again in HTTP/2, after which 60 of 60 new polls got 200 each time, and 999 connections (399 plain, 600 TLS) that pipelined two more requests during a wait got all three replies."

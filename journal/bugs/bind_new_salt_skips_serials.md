@@ -11,3 +11,5 @@ Script: `bind_new_salt_skips_serials`. Found by the independent check of [the fi
 **Test.** `IxfrAdmissionTest.twoSaltsAtASerialOnTheWayKeepEachSerial`. Without the fix it gets an AXFR.
 
 **Cost.** The serial with two records can be shown while the IXFR is applied. A secondary that refuses two, and asks at that moment, must try again. A primary that rests at such a serial is still refused until it moves on.
+
+**An independent check reports:** "reran the deleted script with BIND, and all 36 serials were kept."

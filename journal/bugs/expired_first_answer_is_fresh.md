@@ -11,3 +11,5 @@ Script: `expired_first_answer_is_fresh`. Found by the independent check of the c
 **Test.** `OutsideTest.aNameThatFirstComesExpiredIsStaleAloneUntilItIsConfirmed`.
 
 **Cost.** Such a name comes a second later. Its stated age is made up, as the true one is not known, so raising the bound to over twice what it was makes it fresh for a time. Before format 4, or while an older island holds names, it does not come until the resolver confirms it.
+
+**An independent check reports:** "I asked for expired names behind Unbound with Mars on the new build and on 0.3.0, with a restart, and they were stale or pending but never fresh, though a short TTL does not recover (short_ttl_stays_expired_after_outage)."

@@ -19,3 +19,5 @@ By reading, a zone that is added in the very log entry that brings the suffix do
 **Still open.** An island that is formed with the suffix knows of no old island, so it neither waits nor takes that island's word (`hidden-moved-to-a-new-island`, in `replication.feed.KnownBugsTest`).
 Taking the owner of the suffix above for the old island would let it hide the zones of every island below it, and hold them all back at each founding. That was not built.
 [A zone from a resolver](moved_hidden_resolver_zone_leaks.md) and [a suffix that moves twice](hidden_zone_leaks_after_two_moves.md) also still leak.
+
+**An independent check reports:** "ran moves with the old island cut off, with whole and partial readers, an alias, `publish`, `zone remove`, a kill, and a restore of either island, which held, but a resolver zone and a suffix that moves twice still leak (two finds)."

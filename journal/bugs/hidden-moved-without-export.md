@@ -17,3 +17,5 @@ A zone that was added before the old origin had been heard was [mended later](hi
 ## What the independent checks tried
 
 The independent check moved a hidden zone without an export, and it stayed hidden. If the old island removed it before the suffix moved, it was published (`hidden_zone_removed_before_move_is_published`). A move to a half-upgraded island raised no unexpected alarm.
+
+**An independent check reports:** "in those runs the zone added without an export was hidden once Earth was heard, and its tickets were refused."

@@ -11,3 +11,5 @@ Script: `inbox_wait_of_30_s_is_cut` (K88). Found when the list of known bugs was
 **Test.** `PresenceTest.aWaitIsNotTheClientsSilence`.
 
 **Left.** An order whose work happens to end at a multiple of 30 s could meet the same race. Nothing steers an order to that moment, and it has not been seen.
+
+**An independent check reports:** "I ran its script (0 of 3,000 cut), 300 pipelined waits of 30 s over TLS, and HTTP/2 waits of 30, 31 and 45 s, and none was cut."

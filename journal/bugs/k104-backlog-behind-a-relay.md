@@ -11,3 +11,5 @@
 **Mended in part.** The dashboard says "at least". If the heartbeat is overdue, it adds that what followed is not announced yet, and gives no estimate (`DashboardScriptsIT.aBacklogByAnOldHeartbeatDoesNotPassForAllOfIt`).
 
 **Why the count stays open.** Nothing that has reached the island tells the true figure. A heartbeat would have to overtake the ordered stream at the relay, which needs a new message between islands. That has not been tried.
+
+**An independent check reports:** "I read the change and saw the backlog panel drawn rightly for a healthy two-island federation in Chromium, but staged no backlog behind a relay, and the count stays open."

@@ -11,3 +11,5 @@ K105. Found by a check of the dashboard.
 **Test.** `DashboardScriptsIT`. Its virtual clock used to skip the page's timer during a pause, which no browser does, and now runs it. `DashboardIT` had asserted "Open" in the middle of Earth's blackout, and now asserts the new words.
 
 **Left.** The page knows the routes to the first eight islands only, and takes no light time for the others.
+
+**An independent check reports:** "I froze a real gateway three times under Chromium, and the page turned grey after 3.5 to 3.7 s, came back in 0.1 s, and was never grey in 60 looks while the gateway was healthy."

@@ -38,3 +38,5 @@ The independent check changed a record in one gateway's checkpoint in a way that
 The independent check also found that the first replacements no longer restarted a copy of wrong zones, so the test that does was added.
 
 The independent check changed a row in the effects of one of two members, under a good checksum, and restarted it under load. That member mended and raised `astray` within about a second of the dispute. No lookup got an older serial, no update was refused, and a subscriber raised no alarm.
+
+**An independent check reports:** "I changed bytes of a record, a held name or a ticket in one real gateway's memory, in islands of two and of three with one down; the refusal began and a returning third member ended it, but `member remove` did not (two finds), and rolling upgrades from 0.3.0 of two and three gateways under misses raised no dispute."

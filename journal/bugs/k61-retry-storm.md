@@ -25,3 +25,5 @@
 
 **Still open.** On three cores of a busy machine the script's retries fell from 98% to about 27%, and its late lookups from 20 and 26% to 7 and 8%, where 1% is allowed. With rounds of 11 ms and 65,000 a second it was 4% twice, against 4% and 15% before.
 We could not tell the machine's share of that from the product's, and the generator was too slow there for six attempts. Rounds of 16 ms or more still miss the target in the model. Fence messages that share a full network queue with queries, as on the separate machines, were not tried.
+
+**An independent check reports:** "I flooded a gateway with fast rounds at 20,000 to 400,000 lookups a second, and sent it bursts of 8,000, beside the build before the fix, and did not try slow rounds."

@@ -13,3 +13,5 @@ Script: `long_calls_fail_health_check` (K94). Found when the list of known bugs 
 **Test.** `CallThreadsTest`.
 
 **Cost.** Up to 32 more threads, which end after 10 s without work.
+
+**An independent check reports:** "I ran the original script once on four cores, and it passed, with the slowest of 72 health checks at 0.03 s."

@@ -13,3 +13,5 @@ Script: `member_that_moves_back_vanishes`. Found by the independent check of [th
 **Cost.** With several catalogs, a removal takes a second transfer again.
 
 A member that moved twice during one wait was [mended later](member_that_moves_twice_vanishes.md).
+
+**An independent check reports:** "made 224 random moves, also back, of two members among three BIND catalogs, with no denial, while two true removals went through."

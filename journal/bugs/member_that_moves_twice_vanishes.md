@@ -13,3 +13,5 @@ Script: `member_that_moves_twice_vanishes`. Found by the independent check of [t
 **Cost.** One SOA query of each catalog for a removal. The second transfer of its own catalog is now needed only if that changed.
 
 **Limits.** It stops after four passes, since a catalog that never rests would hold up every removal. A member would have to move during each pass to be missed. A catalog whose primary is silent still holds up no removal.
+
+**An independent check reports:** "reran the deleted script with its silent primary, and made 180 more moves with an hourly catalog (which soon kept both members), and the members stayed served."

@@ -15,3 +15,5 @@ A resolver caches such a denial for all names below it, which is worse than the 
 **Not tried.** The lookup could decide, from the snapshot that it answers from. The claim could let through only the names that the zone above has records for, as an awaited claim does. An island with a partial replica would have to ask to learn that.
 
 **Test.** `ZoneAboveTest.aSuffixDoesNotHideTheNamesThatARootZoneHas`, which is expected to fail. `aSuffixIsNotDeniedAtAnIslandThatFetchesTheRootZonesNames` remains from the attempt.
+
+**An independent check reports:** "added and deleted a root zone's only name under a second suffix, with whole and partial replicas, which gave a lasting NXDOMAIN at the partial one and a second of wrong answers at the origin (two finds)."

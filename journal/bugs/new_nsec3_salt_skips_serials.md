@@ -17,3 +17,5 @@ Script: `new_nsec3_salt_skips_serials`. Found by the independent check of the li
 ## What the independent checks tried
 
 The independent check found every serial kept when Knot changed its salt, and when BIND did with no other change. When BIND's inline signing got a new salt and an edited file in one reload, one serial had two NSEC3PARAM records, and 36 serials became one (`bind_new_salt_skips_serials`).
+
+**An independent check reports:** "only the BIND salt script was run, and passed; Knot was not."

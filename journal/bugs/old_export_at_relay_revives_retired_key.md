@@ -11,3 +11,5 @@ Script: `old_export_at_relay_revives_retired_key`. Found by the check of the fix
 **Test.** `OrdersTest.aRelayTakesBackAKeyThatItsLastFileHadTooButNoOlderOne`, its last step.
 
 **Cost.** A key cannot be taken back by editing a file with no versions; that needs an export. The relay recognises only the last eight keys of a party that it has itself seen go.
+
+**An independent check reports:** "after both islands rotated and retired keys I gave the relay a later export, then one from before the first order, then restarted it, and updates passed each time."

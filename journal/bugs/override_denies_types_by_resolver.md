@@ -13,3 +13,5 @@ Script: `override_denies_types_by_resolver`. Found by the independent check of t
 **Cost.** Such a type keeps what was held and ages, or is unknown for a new name. Behind a resolver that strips SOAs, that is so for each type that an overridden name really lacks. Such a resolver's cached denial is believed again as soon as the override ends.
 
 **Way not taken.** Failing every denial at an overridden name would make its real denials stale, also where the resolver never asks the gateway.
+
+**An independent check reports:** "I reran its script (passes), tried an AAAA-only override behind BIND (held), and gave real zones a `localhost.` SOA, which found the regression localhost_soa_is_taken_for_override."

@@ -13,3 +13,5 @@ Script: `overruled_skip_empties_later_salvage`. Found by the independent check o
 **Test.** `FailedEntriesTest.salvageKeepsAnEntryThatStoodAgainstAnOrderToSkipIt`, with and without verdicts. Each fails without its half of the fix.
 
 **Cost.** A salvage reads the log twice. The mark of what a node has applied trails by a second or two. So an order that effects overtook in the gateway's last two seconds is still obeyed, and the preview names its entry.
+
+**An independent check reports:** "I ran its script twice (passes) and salvaged three lone gateways after skips that stood, one with a 0.3.0 log, and each kept exactly the names it had served."

@@ -11,3 +11,5 @@ Script: `plan_within_limit_is_too_large`. Found by the check of other checks' su
 **Test.** `DirectoryIT.aPlanOfTheMostContactsIsTakenAndCanBeReplaced`.
 
 **Cost.** Such a call may hold three times as much memory.
+
+**An independent check reports:** "a plan of 99,994 contacts was taken, crossed a relay, reached a 0.3.0 island whole, and outlived a restart of the relay."

@@ -11,3 +11,5 @@ Script: `queued_updates_outwait_lost_majority`. Found by an independent check.
 **Test.** `UpdateWaitsTest.withoutAMajorityAllThatAreQueuedAreRefusedTogether`.
 
 **Cost.** An update that has only just been queued is refused too, though the majority might have been back within its own 5 s.
+
+**An independent check reports:** "I kept 12 updates pipelined at each gateway through 48 cuts and 21 pauses and kills, and none was lost, doubled or out of order, but I did not take the majority away."

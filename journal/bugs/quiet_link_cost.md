@@ -25,3 +25,5 @@ For K135, `CatchUpTest.ordinaryLossCostsNoRoundTrip` now also bounds all bytes, 
 Where heartbeats overlap in flight, an idle link still carries far more than 5 MB a day.
 
 **Wrong guess.** The least rate was first used for the code too. Eight requests that were lost in a cut of two minutes were then not all there a minute after it. The code now gets the rate of two packets more.
+
+**An independent check reports:** "through a delaying proxy at 5 s each way I dropped one request, dropped a burst of 8, and cut for 0.3 to 8 s, at 9.6 kbit/s to 2 Mbit/s and with 0.3.0 at either end; one loss on a thin link is a FIND, the burst of 8 took 25.6 s against 10.3 s (the recorded cost), and mid-contact cuts at 2 Mbit/s cost no round trip."

@@ -11,3 +11,5 @@ Script: `readdressed_primary_is_called_behind`. Found by the independent check o
 **Test.** `ChangedSourceTest.norDoesItWhenThePrimaryHasANewAddress`. Without the fix it gets the alarm.
 
 **Cost.** A new primary that differs only in TTLs or case at the same serial is not noticed, and those records keep their old form.
+
+**An independent check reports:** "reran the deleted script with BIND, with no alarm and no stale mark."

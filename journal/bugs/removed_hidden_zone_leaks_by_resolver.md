@@ -13,3 +13,5 @@ Script: `removed_hidden_zone_leaks_by_resolver`. Found by the independent check 
 **Cost.** Other islands are denied those names until `publish`. `hide` and `publish` read the list of removed zones.
 
 **Way not taken.** Denying every name that a pattern matches would let `hide '*.example.'` deny all outside names under `example.`, though they are in no zone of the island. So a zone that only a wildcard covers, and that has never been here, is not hidden until it comes.
+
+**An independent check reports:** "I gave about 25 orders (hide and publish of names, wildcards and the root, `zone remove`, `primary remove --drop`), also across an upgrade from 0.3.0 with Mars left on 0.3.0, and saw no leak and no two answers at one serial."

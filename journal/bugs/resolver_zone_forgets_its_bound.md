@@ -11,3 +11,5 @@ Script: `resolver_zone_forgets_its_bound`. Found by the independent check of the
 **Test.** `OutsideTest.aBoundThatWasSetOutlastsTheUpgradeAndAHiddenZone`.
 
 **Cost.** None. In format 3 the old result stays, as all members must agree on it.
+
+**An independent check reports:** "I set a 10 s bound on 0.3.0, upgraded, hid and published, and the bound was still listed and still marked answers stale."

@@ -19,3 +19,5 @@ Script: `rolled_back_origin_deletes_replica`. Found by the independent check of 
 The independent check saw the fork reported and an adoption mend the feed. It found that a refused list also kept in service another zone that the origin had since hidden, and stopped the updates of zones that had not forked (`refused_list_keeps_hidden_zone`). It also showed an older fault: a rollback by one update could go unnoticed for days (`short_rollback_leaves_dead_history_fresh`).
 
 The independent check read the change, and ran nothing for it.
+
+**An independent check reports:** "rolled Earth back and added its zones again in both orders, and the forgotten zone's whole replica was kept, though also when hidden."

@@ -16,3 +16,5 @@ It was left over from [the fix for the two sides of a fork](secondary_mixes_two_
 A secondary at the very serial that the island has sees no reason to ask, and is set right at the next change.
 
 **A lead that was no bug.** `RestoredSerials` has one row for each apex that a restore began, which the next restore overwrites. So the rows do not grow with time, and are no more than those kept for removed zones.
+
+**An independent check reports:** "with BIND as secondary, `restore --serial` gave one whole transfer and then steps, but `zone add --keep-serial` after a restore still mixes histories; `rewind` was not run."

@@ -11,3 +11,5 @@ Script: `service_cannot_note_its_epoch`. Found by the independent check of the s
 **Test.** `ServiceUnitTest`, which fails without the line. systemd itself was not run.
 
 **Cost.** The service can write its own config and secrets, which its user owns. An upgrade must install the unit again.
+
+**An independent check reports:** "I read the unit against the deployment guide and ran its script twice, once with no verdict (its setup updates did not land, probably as HTTP was not up yet) and once passing, without systemd."

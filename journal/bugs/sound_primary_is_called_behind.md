@@ -13,3 +13,5 @@ Script: `sound_primary_is_called_behind`. Found by the independent check of [the
 **Cost.** A primary that went back unseen, and differs only in a TTL, is not noticed.
 
 A change of address still raised the false alarm, and was [mended later](readdressed_primary_is_called_behind.md).
+
+**An independent check reports:** "the readdressing script passes through the regular comparison first, which raised no alarm."

@@ -14,3 +14,5 @@ The command parses the JSON to find those places, and ends the call at a fault i
 **Test.** `UpdateStreamTest`.
 
 **Cost.** A fast pipe waits for a commit every 2 s. A transaction that spans several lines is known to have ended only when the next begins, so a pause of 30 s after one still fails the call, with an error.
+
+**An independent check reports:** "I compared 19 inputs by slow pipe with the same by file from the build before the fix, paused for 35 s, used named pipes, and killed or froze the first of three gateways in mid-stream (40 of 40 saved both times), and nothing was lost in silence or saved twice."

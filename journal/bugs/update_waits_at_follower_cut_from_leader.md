@@ -9,3 +9,5 @@ Script: `update_waits_at_follower_cut_from_leader`, K65. Found by an independent
 **Fix and cost.** Those of the two bugs.
 
 **Test.** `UpdateWaitsTest.aFollowerThatCannotHearItsLeaderRefusesWithinASecond`, in the half of its seeds that cut both ways.
+
+**An independent check reports:** "I cut a follower from its leader both ways 12 times under pipelined updates, half of them beside a 0.3.0 member, and upgraded followers replied within 0.8 s."

@@ -18,3 +18,5 @@ No message changed, so this also works beside 0.3.
 **A failed attempt.** The first version kept a flag until the node had a leader again, and so went on refusing at once after that leader had died. `DiskFaultTest` noticed.
 
 **Ways not taken.** A timeout alone would refuse updates in every slow election. Handing the lead to the third member would save the updates, but a follower that is deaf to all would then move the lead for ever.
+
+**An independent check reports:** "I dropped the leader's packets to a follower 26 times, and upgraded followers replied within 0.9 s, but with the cut turned round updates still wait 5 s."

@@ -17,3 +17,5 @@ It was left over from [the fix for a forgotten zone](rollback-drops-partial.md),
 **What is open.** After more than 16 such heartbeats the evidence has gone (`many-zones-after-a-rollback`, in `RollbackTest`). Keeping all of it would make each such list grow with every zone that the origin ever had. Asking the origin about each zone that leaves would delay every `hide` by a round trip.
 
 **A lead that was no bug.** A partial replica that has forked, is hidden and is published again does stay pending, but under `older-serial`, and only until the origin's serial catches up. `RollbackTest.aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain` shows that.
+
+**An independent check reports:** "ran two rollbacks that gave numbers out again, and a hide after the same order raised no false fork; the add-and-remove case itself was only read."

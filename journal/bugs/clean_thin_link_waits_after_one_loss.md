@@ -1,0 +1,13 @@
+# One loss on a clean, thin link cost round trips
+
+Script: `clean_thin_link_waits_after_one_loss`. Found by the independent check of the links' fixes. [The fix for quiet links](quiet_link_cost.md) had caused it.
+
+**How it showed.** At 9.6 kbit/s and 5 s each way, a miss whose request was lost took 22 to 56 s, where it had taken 10.5.
+
+**Cause.** A clean hop leaves a lone packet to spare repair, which gets only 0.3% of the link: one copy in 45 s there.
+
+**Fix.** A hop is clean only if that share carries four full packets in a round trip. The script's miss takes 10.5 s again.
+
+**Test.** `CleanHopTest.aLossOnAThinHopCostsNoRoundTrip`; one of its four cases fails without the fix. Three earlier forms passed without it, as the other island had never sent spare repair, so the hop was never clean.
+
+**Cost.** A thin link keeps the full repair behind each miss.

@@ -1,0 +1,13 @@
+# A real SOA that named `localhost.` was taken for an override's
+
+Script: `localhost_soa_is_taken_for_override`. Found by the independent check of the resolver's fixes. [One of them](override_denies_types_by_resolver.md) had caused it.
+
+**How it showed.** At the apex of an outside zone made from Debian's template, no denial of a type was believed, though the island had no override.
+
+**Cause.** `OverrideFilter.mayDeny` knew the gateway's made-up SOA by its owner and server alone.
+
+**Fix.** For an outside name, such an SOA counts only while the name is overridden.
+
+**Test.** `OutsideTest.aRealSoaThatLooksLikeTheGatewaysIsBelieved`.
+
+**Cost.** A resolver that forwards an outside name to the gateway is believed again once the override ends, for the denial's TTL.
