@@ -15,5 +15,3 @@ Script: `second_suffix_is_denied_by_resolver`. Found by the independent check of
 ## What the independent checks tried
 
 The independent check only read this change, and saw that it waits for format 4.
-
-**An independent check reports:** "its denial of a name above a living zone is back for a whole root zone; I did not run a root resolver."

@@ -19,5 +19,3 @@ Script: `secondary_mixes_two_sides_of_a_fork`. Found by the check of links, feed
 The independent check restored an origin twice with one leap, with BIND as its secondary. After the further leap BIND kept the records of the earlier life (`secondary_mixes_two_lives_after_second_leap`).
 
 The same fix mended `secondary_mixes_two_origins_in_a_move`, which needs no fault: the new origin of a zone adds an earlier export, and takes updates.
-
-**An independent check reports:** "only the two BIND runs of the line above; no secondary behind an adopting replica."
