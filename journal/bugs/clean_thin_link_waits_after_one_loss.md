@@ -8,6 +8,6 @@ Script: `clean_thin_link_waits_after_one_loss`. Found by the independent check o
 
 **Fix.** A hop is clean only if that share carries four full packets in a round trip. The script's miss takes 10.5 s again.
 
-**Test.** `CleanHopTest.aLossOnAThinHopCostsNoRoundTrip`; one of its four cases fails without the fix. Three earlier forms passed without it, as the other island had never sent spare repair, so the hop was never clean.
+**Test.** `CleanHopTest.aLossOnAThinHopCostsNoRoundTrip`, which fails without the fix. Four earlier forms gave the same result with and without it, as the other island had never sent spare repair, so the hop was never clean.
 
 **Cost.** A thin link keeps the full repair behind each miss.

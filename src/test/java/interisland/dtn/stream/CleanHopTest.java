@@ -77,18 +77,21 @@ class CleanHopTest {
     requestArrivesWithin(2 * SECOND);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 1", "1, 2", "4, 1", "4, 2"})
-  void aLossOnAThinHopCostsNoRoundTrip(int heartbeats, int datagrams) {
+  @Test
+  void aLossOnAThinHopCostsNoRoundTrip() {
     bitsPerSecond = 9600;
-    open(5, heartbeats);
-    for (int i = 0; i < 2; i++) {
-      requestArrivesWithin(2 * SECOND);
+    open(5, 4);
+    // A sender relies on spare repair only once it has had some.
+    for (int i = 0; i < 200 && back.spareBytes == 0; i++) {
       b.write("a", Channel.REPLY, 1, 150);
-      space.run(17 * SECOND);
+      space.run(MINUTE);
     }
-    lose(there, datagrams);
-    requestArrivesWithin(4 * SECOND);
+    assertThat(back.spareBytes).isPositive();
+    for (int i = 0; i < 5; i++) {
+      lose(there, i == 4 ? 1 : 0);
+      requestArrivesWithin(2 * SECOND);
+      space.run(MINUTE);
+    }
   }
 
   @Test
