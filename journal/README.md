@@ -473,6 +473,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `wiped_relay_gets_large_plan_slowly` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `moved_site_folder_raises_false_alarm` | fixed | [notes](bugs/moved_site_folder_raises_false_alarm.md) |
 | `replace_by_latest_member_only_removes` | open | [notes](bugs/replace_on_grown_island_only_removes.md) |
+| `removed_hidden_zones_leak_by_heirs_resolver` | fixed up to 990 zones | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
+| `removed_hidden_zones_leak_when_old_island_leaves` | fixed up to 990 zones | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

@@ -6,7 +6,7 @@ Script: `removed_zones_crowd_out_hidden_zone`. Found by the independent check of
 
 **Cause.** The old origin named live and removed zones in one sorted set. The new one kept the first 1,000 in silence, and took the old one's word that all had been told.
 
-**Fix.** The old origin names its live zones and those that a pattern names first, and then at most 100 removed ones. If it leaves a name out, it does not say that all has been told of that suffix. A new origin with no pattern to spare does not take that word either.
+**Fix.** The old origin names its live zones and those that a pattern names first, and then at most 990 removed ones. If it leaves a name out, it does not say that all has been told of that suffix. A new origin with no pattern to spare does not take that word either.
 Either way a zone that is added under the suffix is held back, with the alarm `hiding-unheard`, until `publish` or `hide`. It acts from format 4.
 
 **Test.** `CrowdedMoveTest`.
@@ -14,3 +14,5 @@ Either way a zone that is added under the suffix is held back, with the alarm `h
 **Cost.** After such a move every zone that is added under the suffix needs an order, unless the old origin's list has it. The new origin goes on asking once an hour, and is sent the names again.
 
 **Not taken.** Handing over the wildcard would also hide zones that the new origin already published below that suffix.
+
+**A first form** named only 100 removed zones. Its check showed that the rest leaked through the new origin's resolver, and once the old island was removed (`removed_hidden_zones_leak_by_heirs_resolver`, `removed_hidden_zones_leak_when_old_island_leaves`). Past 990 they still can. `CrowdedMoveTest` demands that the 900th is hidden.

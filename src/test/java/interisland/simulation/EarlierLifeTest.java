@@ -10,8 +10,11 @@ import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
+import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
@@ -432,6 +435,29 @@ class EarlierLifeTest {
     add(SHOP, 1);
 
     assertThat(serialOf(SHOP)).isEqualTo(100_005_000);
+  }
+
+  @Test
+  void aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap() {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    Path backup = backUp();
+    assertThat(setSerial(SHOP, 5000)).isNull();
+    world.run(20_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+    assertThat(setSerial(SHOP, 5010)).isNull();
+    Federation held = gateway("earth").island().directory().federation();
+    Party mars =
+        held.parties().stream().filter(each -> each.name().equals("mars")).findAny().orElseThrow();
+    List<Name> suffixes = List.of(Name.of("mars."), SHOP);
+    Party heir = new Party("mars", mars.number(), mars.kind(), suffixes, mars.keys(), true);
+    order(
+        "earth",
+        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, true));
+    hearMars();
+
+    assertThat(serialOf(SHOP)).isEqualTo(5010);
   }
 
   private void hearMars() {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * the move first. It acts from format 4, while a command is applied.
  */
 record HiddenMoves(Context context, Registry registry) {
-  /** Each name takes one of the new origin's patterns, so few go to zones that are gone. */
-  private static final int MAX_REMOVED = 100;
+  /** Each name takes one of the new origin's patterns, so zones that are gone leave it some. */
+  private static final int MAX_REMOVED = Choice.MAX_PATTERNS - 10;
 
   /** A suffix that came to us from this island. */
   record Gain(Name suffix, String island, long at) {}

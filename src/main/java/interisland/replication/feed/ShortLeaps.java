@@ -93,7 +93,13 @@ final class ShortLeaps {
       ReusedSerials.note(context.store(), apex, first, furthest);
     }
     boolean chosen = registry.settings.chosenSerials.contains(apex);
-    if (next != present && !chosen && !zone.info().withheld() && !Admission.isSigned(zone)) {
+    // The zone's new origin goes on from the serial that it was left at.
+    boolean left = passed && !context.island().equals(registry.topology().owner(apex));
+    if (next != present
+        && !chosen
+        && !left
+        && !zone.info().withheld()
+        && !Admission.isSigned(zone)) {
       Draft draft = context.ledger().draft(apex);
       draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
       context.ledger().commit(draft);

@@ -30,6 +30,7 @@ class CrowdedMoveTest {
     }
     move();
     assertThat(luna.feeds.isHidden(Name.of(VAULT))).isTrue();
+    assertThat(luna.feeds.isHidden(Name.of("job1899.lab.earth."))).isTrue();
     luna.order(new FeedCommand.Hide(Archipelago.patterns("more.luna.")));
     requireHeldUntilPublished("job1999.lab.earth.");
   }
