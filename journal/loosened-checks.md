@@ -1,0 +1,36 @@
+# Checks that were loosened
+
+A check may change only if it was wrong and its replacement is as strict. These verdicts on K123 to K132 come from reading commits and code. Only K125's trial was run.
+
+**K124 (a3c1708): wrong before, looser than needed now, not restored.** Seed 220179 needs 104 s of its link, so 100 s was impossible. But the extra third is not derived, and the seed was seen to take 128 s.
+A need of 99 s gets 100, and one of 101 s gets 134. This can hide slow repair of large names, but no wrong answer. Derive the margin from round trips and repair.
+
+**K125 (3251c00): right before, weaker after.** The reference says that `foreign-zone` means that no move explains the reply, and the alarm was later mended as bug K103.
+The excuse covered every island and zone in about a quarter of seeds, so it could hide that bug's return. Removing `Convergence.lingers` restores the check.
+
+**K126: a gap, still open.** The design allows skips after a dismissal or a restore, but one flag, `anyMaySkip`, excuses all islands and zones for good. A seeded replica's first copy is compared with nothing.
+Both can hide lost history (P4). Excuse one skip for each affected replica, and note each seeded sequence at the founding.
+
+**K123 (3302960): wrong before, acceptable now.** A node that is no member by its own log must refuse. The excuse needs a stopped log too, and ends two seconds later.
+It does not ask why the log stopped, so it could hide a needless stop. Require an injected disk fault.
+
+**K127: none restored.**
+- `ClockTest` (34119b7) doubled its window. Nothing read shows that the old bound was wrong, and a clock that runs ahead expires things early. Restore the upper bound, or derive it from a commit's delay.
+- `RetentionTest` (5f5e19b) is sound, since history is cut by whole transactions. But the ledger under test supplies the allowance, so cap that with a constant.
+- `MoveTest` (79ac784) is weaker. A retry pause of 30 s plausibly explains its 40 s, but it no longer sees a move finish straight after an upgrade. Reopen the session at the upgrade, and drop the wait.
+
+**K128: weaker, none restored.**
+- `UpgradeIT` (c6cb91a) now runs by default, but an old build that hangs or exits with 0 would pass. Assert a failing exit again.
+- `SweepTest` (d957566) bounded a mechanism that was replaced, and `CatchUpTest` has a delta pass replies at a relay. That is no bound on a wildcard's share. Format 2 with restarts was lost for no stated reason. Add both back.
+- The catalog test (0b219ca) passed without its cure, so it did not guard it. A test of an overtaken command remains, but two real checks at once need a test that fails without the cure.
+
+**K129: wrong before, as strict now.** The newest table could lack the rows, so the damage was never met, and 0c9e57a keeps every assertion. Damage to a tiny table goes untested.
+The two tests of 63731a5 now unpin first, as the real order does. Nothing needs restoring.
+
+**K130 (e5eecfb): wrong before, as strict now.** Without the run's lookups an honest record seemed to lag. The forged step is one that nobody saw, and it must still be caught. Nothing needs restoring.
+
+**K131: gaps, still open.** Without `--timed`, a pass says nothing of time targets. Leaving out a returning gateway's refusals agrees with P5, but can hide a slow return.
+The lag rule subtracts each fault, even an unrelated one, and overlapping faults twice. It did hide a real stall. Subtract only the union of faults on the replica's path, and judge time by default.
+
+**K132: gaps, still open.** The island's own count cannot show requests that it fails to count, and the upgrade's allowance is a total. P8's statistical test misses rare refusals.
+Probe by default, allow repeats by name, and require a cause for each refusal. The excuses for TSIG and 507 are reasonable as documented; their code was not read.
