@@ -1,12 +1,13 @@
 # Checks that were loosened
 
-A check may change only if it was wrong and its replacement is as strict. These verdicts on K123 to K132 come from reading commits and code. Only K125's trial was run.
+These verdicts come from reading commits and code. Only K125's trial was run.
 
 **K124 (a3c1708): wrong before, looser than needed now, not restored.** Seed 220179 needs 104 s of its link, so 100 s was impossible. But the extra third is not derived, and the seed was seen to take 128 s.
 A need of 99 s gets 100, and one of 101 s gets 134. This can hide slow repair of large names, but no wrong answer. Derive the margin from round trips and repair.
 
-**K125 (3251c00): right before, weaker after.** The reference says that `foreign-zone` means that no move explains the reply, and the alarm was later mended as bug K103.
-The excuse covered every island and zone in about a quarter of seeds, so it could hide that bug's return. Removing `Convergence.lingers` restores the check.
+**K125 (3251c00): right before, weaker after, now restored.** The reference says that no move explains a `foreign-zone` alarm, and K103 mended one cause.
+Without the excuse, seeds 0 to 149 all passed. Of seeds 150 to 349, **180 and 277 fail** with that alarm, each after a zone moves more than once.
+So the excuse hid a false alarm that remains. Its cause was not traced, and CI runs neither seed.
 
 **K126: a gap, still open.** The design allows skips after a dismissal or a restore, but one flag, `anyMaySkip`, excuses all islands and zones for good. A seeded replica's first copy is compared with nothing.
 Both can hide lost history (P4). Excuse one skip for each affected replica, and note each seeded sequence at the founding.
@@ -25,9 +26,9 @@ It does not ask why the log stopped, so it could hide a needless stop. Require a
 - The catalog test (0b219ca) passed without its cure, so it did not guard it. A test of an overtaken command remains, but two real checks at once need a test that fails without the cure.
 
 **K129: wrong before, as strict now.** The newest table could lack the rows, so the damage was never met, and 0c9e57a keeps every assertion. Damage to a tiny table goes untested.
-The two tests of 63731a5 now unpin first, as the real order does. Nothing needs restoring.
+The two tests of 63731a5 now unpin first, as the real order does.
 
-**K130 (e5eecfb): wrong before, as strict now.** Without the run's lookups an honest record seemed to lag. The forged step is one that nobody saw, and it must still be caught. Nothing needs restoring.
+**K130 (e5eecfb): wrong before, as strict now.** Without the run's lookups an honest record seemed to lag. The forged step is one that nobody saw, and it must still be caught.
 
 **K131: gaps, still open.** Without `--timed`, a pass says nothing of time targets. Leaving out a returning gateway's refusals agrees with P5, but can hide a slow return.
 The lag rule subtracts each fault, even an unrelated one, and overlapping faults twice. It did hide a real stall. Subtract only the union of faults on the replica's path, and judge time by default.

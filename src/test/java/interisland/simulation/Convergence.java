@@ -158,16 +158,9 @@ final class Convergence {
               machine + " has no answer left to " + reopened.get()));
     }
     return machine.alarms().active().stream()
-        .filter(alarm -> !lingers(alarm.kind()))
+        .filter(alarm -> !LINGERING.contains(alarm.kind()))
         .findFirst()
         .map(alarm -> new Violation(Invariant.NO_FALSE_ALARM, machine + " never clears " + alarm));
-  }
-
-  /** During a move islands do differ on a suffix, and the alarm for that fades in ten minutes. */
-  private boolean lingers(String alarm) {
-    return LINGERING.contains(alarm)
-        || (alarm.equals("foreign-zone")
-            && trial.stories.stream().anyMatch(Move.class::isInstance));
   }
 
   private Federation authority() {
