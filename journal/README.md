@@ -116,6 +116,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [record-false-alarms](record-false-alarms.md) | two reports of lost and repeated updates that were the judge's fault |
+| [loosened-checks](loosened-checks.md) | an independent judgement of the checks that were changed after they failed |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
 | [history-checker](history-checker.md) | checking the promises on real processes |
@@ -475,6 +476,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `replace_by_latest_member_only_removes` | open | [notes](bugs/replace_on_grown_island_only_removes.md) |
 | `removed_hidden_zones_leak_by_heirs_resolver` | fixed up to 990 zones | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
 | `removed_hidden_zones_leak_when_old_island_leaves` | fixed up to 990 zones | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
+| `ceded_zone_leaps_past_its_heir` | fixed | [notes](bugs/ceded_zone_leaps_past_its_heir.md) |
+| `old_ending_hides_told_serial` | open | [notes](bugs/old_ending_hides_told_serial.md) |
+| `corrected_origin_clock_freshens_followed_zone` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -577,7 +581,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | partly fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
 | K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
-| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed | [notes](bugs/k103-move-raises-foreign-zone.md) |
+| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | partly fixed | [notes](bugs/k103-move-raises-foreign-zone.md) |
 | K104. After an unplanned cut behind a relay, the dashboard's "Still to come" read 124 serials when 19,875 were left. It was right in 2 drains of 7. | open | [notes](bugs/k104-backlog-behind-a-relay.md) |
 | K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | fixed | [notes](bugs/k105-dashboard-stays-green.md) |
 | K106. The dashboard ignores a ticket link pasted into an open tab, does not show a pending ticket's name, takes "As of" from the browser's clock, and pushes ages out of view beside a long zone name at 360 px. | a feature or speed, and left |  |
@@ -597,16 +601,16 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |
 | K121. The README's `bin/test` has not passed whole on two cores. The history check passes there alone with a lag of 14 to 22 s against a limit of 30, while two of three datagrams are needless repairs. | open; about the checks |  |
 | K122. The integration tests and the recorded runs were not repeated after the last three changes to the code (2012dbd, 2cf9455 and 60910a2). | open; about the checks |  |
-| K123. After seed 133525 failed, the simulation's check of P5 was changed to excuse a node whose full disk hides from it that it was added again. | open; about the checks |  |
-| K124. After seed 220179 failed, the simulation's limit of 100 s was raised to 4/3 of a link's physical need wherever that need is longer. | open; about the checks |  |
-| K125. After 45 seeds failed, the simulation was changed to allow a `foreign-zone` alarm at the end of any seed that has a move. | open; about the checks |  |
-| K126. In the simulation, a dismissal or a restore excuses every later skipped serial in its run. A seeded replica is followed only from its first transaction or copy. | open; about the checks |  |
-| K127. `ClockTest` now lets a gateway's time be a second ahead as well as behind. `RetentionTest` now allows one transaction past a zone's share in place of 2,200 bytes, and `MoveTest` waits 40 s more after an upgrade. | open; about the checks |  |
-| K128. `UpgradeIT` no longer asserts the old build's exit code. `SweepTest` lost one format 2 case and its bound on a wildcard's share of the link. A catalog test that passed without its cure was dropped. | open; about the checks |  |
-| K129. `aDamagedTableOfTheStateMends` hung in 3 of 24 repeats, and now damages the largest table in place of the newest. Two tests of dropped names now unpin tickets first. | open; about the checks |  |
-| K130. The history checker's test of itself failed, and was changed to judge a forged record's lag with the run's own lookups. | open; about the checks |  |
-| K131. The history checker fails a run for a missed time target only with `--timed`, and leaves out a returning gateway's own refusals. Its rule for lag discounts time in faults, and passed a replica that was over four minutes old. | open; about the checks |  |
-| K132. The history checker takes P7 from the island's own count unless `--probe` is given, and its allowance at an upgrade can hide other repeats. It judges P8 by counts, so a few refusals go unseen. It excuses TSIG failures in a clock step, and 507 on a full disk. | open; about the checks |  |
+| K123. After seed 133525 failed, the simulation's check of P5 was changed to excuse a node whose full disk hides from it that it was added again. | open; [judged](loosened-checks.md), and not restored |  |
+| K124. After seed 220179 failed, the simulation's limit of 100 s was raised to 4/3 of a link's physical need wherever that need is longer. | open; [judged](loosened-checks.md), and not restored |  |
+| K125. After 45 seeds failed, the simulation was changed to allow a `foreign-zone` alarm at the end of any seed that has a move. | restored; [judged](loosened-checks.md) |  |
+| K126. In the simulation, a dismissal or a restore excuses every later skipped serial in its run. A seeded replica is followed only from its first transaction or copy. | open; [judged](loosened-checks.md), and not restored |  |
+| K127. `ClockTest` now lets a gateway's time be a second ahead as well as behind. `RetentionTest` now allows one transaction past a zone's share in place of 2,200 bytes, and `MoveTest` waits 40 s more after an upgrade. | open; [judged](loosened-checks.md), and not restored |  |
+| K128. `UpgradeIT` no longer asserts the old build's exit code. `SweepTest` lost one format 2 case and its bound on a wildcard's share of the link. A catalog test that passed without its cure was dropped. | open; [judged](loosened-checks.md), and not restored |  |
+| K129. `aDamagedTableOfTheStateMends` hung in 3 of 24 repeats, and now damages the largest table in place of the newest. Two tests of dropped names now unpin tickets first. | [judged](loosened-checks.md) as strict as before |  |
+| K130. The history checker's test of itself failed, and was changed to judge a forged record's lag with the run's own lookups. | [judged](loosened-checks.md) as strict as before |  |
+| K131. The history checker fails a run for a missed time target only with `--timed`, and leaves out a returning gateway's own refusals. Its rule for lag discounts time in faults, and passed a replica that was over four minutes old. | open; [judged](loosened-checks.md), and not restored |  |
+| K132. The history checker takes P7 from the island's own count unless `--probe` is given, and its allowance at an upgrade can hide other repeats. It judges P8 by counts, so a few refusals go unseen. It excuses TSIG failures in a clock step, and 507 on a full disk. | open; [judged](loosened-checks.md), and not restored |  |
 | K133. One recorded run of this version was stopped by hand and fails for coverage, and three were stopped unjudged. None had a power cut, a partition, a full or slow disk, a clock step, a move, hiding, a catalog, a resolver, a hub or a restore. | open; about the checks |  |
 | K134. The simulation has no RocksDB. It does not cover RFC 2136, transfers to secondaries, DNAME, a fork without a restore, a relay's key rotation, two disks lost at once, a restore beside a clock jump or rotation, or a link that never returns. | open; about the checks |  |
 | K135. The limits on link bytes in the tests leave out spare repair, so they no longer bound all that is sent. | partly fixed |  |

@@ -13,3 +13,5 @@ Script: `copy_replaces_forked_partial_unseen`. Found by the independent record o
 **Test.** `WholeForOthersTest.aCopyWithAnotherHistoryAtTheSameVersionIsAFork` and `aCopyDoesNotReplaceNamesThatAwaitAComparison`.
 
 **Cost.** A copy that is put off is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too.
+
+**An independent check reports:** "I had a rover subscribe through a hub after the origin went back, with a fork at the same version, at a later one and with no fork, and then adopted; both forks raised the alarm, the third raised none, and the rover got its copy each time."

@@ -13,3 +13,5 @@ Script: `fast_origin_clock_freshens_followed_zone`. Found by the independent che
 **Cost.** One stored number for each feed, absent while the clocks agree.
 
 **Left.** By reading, the time that a resolver's failing name carries in its own records (`ChainStep.readOwnAge`) is still by the origin's clock. No script shows that yet.
+
+**An independent check reports:** "I ran an origin an hour fast with a dead primary, whole and partial replicas, a restart and 0.3.0 on either side; new replicas stay stale while the clock is fast, but once it is set right each miss makes a partial replica fresh again."

@@ -11,3 +11,5 @@ Script: `hub_forgets_preloaded_name`. Found by the independent record of mixed v
 **Test.** `WholeForOthersTest.aNameThatChangedMeanwhileIsStillHeld`.
 
 **Cost.** Such a name counts towards the limit of held names until it expires.
+
+**An independent check reports:** "I changed held names while their zone was whole, then unsubscribed in a blackout and dropped some; they were kept, followed the origin again, and went when dropped after the turn."

@@ -11,3 +11,5 @@ Script: `hub_loses_held_names_in_blackout`. Found by the independent record of m
 **Test.** `WholeForOthersTest.itsNamesAreAnsweredThroughABlackoutAndThenFollowAgain`.
 
 **Cost.** One command copies all of a zone's held names, and they cross the link twice.
+
+**An independent check reports:** "I unsubscribed in a blackout with seven kinds of held name, a kill and a 0.3.0 origin, then with up to 600,000 names, and repeatedly under updates; names were kept, except a moved alias, and repeated turns raised a false fork (both are finds)."

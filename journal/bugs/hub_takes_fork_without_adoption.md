@@ -11,3 +11,5 @@ Script: `hub_takes_fork_without_adoption`. Found by the independent record of mi
 **Test.** `WholeForOthersTest.itKeepsTheWholeZoneUntilTheAdoption`.
 
 **Cost.** An unwanted zone takes its room until the adoption. If a fork proves false and clears by itself, the zone stays whole until the subscriptions next narrow.
+
+**An independent check reports:** "I unsubscribed under `forked-history` and under `new-epoch`, with new and 0.3.0 origins, then adopted, updated and subscribed again, and also unsubscribed before the fork was known; all held."

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not covered.** A serial that is told before the restored island has heard that the suffix is its own. That order was not tried. Endings under other islands' suffixes also feed `HiddenMoves`, so none is stored.
+
+**An independent check reports:** "I reran its script (exit 0) and read LastShown.raise, but did not try a serial told before the suffix is known."

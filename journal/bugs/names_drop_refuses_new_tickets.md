@@ -11,3 +11,5 @@ Script: `names_drop_refuses_new_tickets`. Found by the independent check of the 
 **Test.** `OutsideTest.aDropRefusesNoTicketOnceItsNameIsWantedAgain`.
 
 **Cost.** None.
+
+**An independent check reports:** "I ran `names drop` under load from two islands with a paused resolver, a full resolver and a 0.3.0 asker; none of 14,669 tickets was refused unless the resolver was full, and none was lost or answered twice."

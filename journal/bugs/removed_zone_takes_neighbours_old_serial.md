@@ -11,3 +11,5 @@
 **Test.** `EarlierLifeTest.aSerialFromBeforeTheBackupMovesNoZoneThatWasRemoved`.
 
 **Cost.** None.
+
+**An independent check reports:** "I reran its script (exit 0), and removed zones after a restore of three gateways and added them after two neighbours had told different serials, in both orders, and none went back."

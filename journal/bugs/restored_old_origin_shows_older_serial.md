@@ -9,3 +9,5 @@
 **Cause.** A neighbour tells only the serials of zones whose origin is the restored island, and a ceded zone is served whatever its heir's serial.
 
 **Why it is open.** No fix was tried. The copy should be withheld if it was ceded before the epoch began, since a leap would only show dead records under a newer serial. But a withheld own zone now means `formed-again`, whose remedies are wrong here. It needs a state of its own, which a move that is called off ends. Until then, `zone-moved` tells the operator to remove the zone.
+
+**An independent check reports:** "I only read it, as it is open and has no fix to test."

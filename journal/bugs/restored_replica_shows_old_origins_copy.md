@@ -11,3 +11,5 @@ By reading, it lasts for as long as the only island heard is an old origin that 
 
 - The old origin could mark a ceded zone in its list. That changes a signed message which hubs relay and 0.3 islands read, and does not help where the old origin has not heard of the move.
 - The restored island could wait until it has read a neighbour's directory. That is a new wait for every replica after every restore, and needs a rule for older neighbours.
+
+**An independent check reports:** "I ran its script once, and it still fails as stated (36 older answers)."

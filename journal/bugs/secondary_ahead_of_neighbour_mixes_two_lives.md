@@ -13,3 +13,5 @@
 **Cost.** Each neighbour that tells a later serial than those before it makes one more version.
 
 **Not covered.** A zone that was added after the restore has no first serial on record, so it leaps only if it has not passed the told one.
+
+**An independent check reports:** "I reran its script (exit 0), and let the new leap arrive in the middle of a move, which showed ceded_zone_leaps_past_its_heir."

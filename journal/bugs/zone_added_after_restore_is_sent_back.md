@@ -11,3 +11,5 @@
 **Test.** `EarlierLifeTest.aSerialFromBeforeTheBackupMovesNoZoneThatWasRemoved`.
 
 **Cost.** One row for each removed zone.
+
+**An independent check reports:** "I reran its script (exit 0), and tried an ending that owed an earlier leap of 2,000 million, which showed the regression old_ending_hides_told_serial."

@@ -11,3 +11,5 @@
 **Test.** `EarlierLifeTest.aZoneThatWasRemovedAfterTheRestoreComesBackPastTheMargin`. A zone that the backup lacks now gets the margin too when `--leap` is small, so its test expects 600000000.
 
 **Cost.** None.
+
+**An independent check reports:** "I removed zones below and above the told serial and added them again, and both came back at 600000000 (the build before the fix: 500000001 and 500000011)."

@@ -1,0 +1,11 @@
+# A removed zone's old serial hides the one that a neighbour tells
+
+Script: `old_ending_hides_told_serial`. Found by the independent check of the told serials' fixes. **Open; no fix was tried.**
+
+**How it shows.** Earth showed 2300000000, and after a restore stays at 2100000202 though Mars tells it so. The zone must be removed in the backup, owe large earlier leaps, and have got 2^31 past its ending.
+
+**Cause.** [An earlier fix](zone_added_after_restore_is_sent_back.md) notes the ending's bare serial, so the told one looks older. That fix stays, as its bug needs less.
+
+**To try.** Add the leaps that the ending owed in the backup. That misjudges very old neighbours instead.
+
+**Related, with no script.** The margin is added even to a file far past the told serial. Told 500000000, a file at 2600000000 showed 2699999999, and Mars barred it.
