@@ -11,3 +11,5 @@ Script: `hub_loses_held_names_in_blackout`. Found by the independent record of m
 **Test.** `WholeForOthersTest.itsNamesAreAnsweredThroughABlackoutAndThenFollowAgain`.
 
 **Cost.** One command copies all of a zone's held names, and they cross the link twice.
+
+**Afterwards.** The fix caused `second_unsubscribe_raises_false_fork`, and leaves `moved_alias_misses_once_zone_is_partial` open.

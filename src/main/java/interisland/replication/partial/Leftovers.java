@@ -27,7 +27,11 @@ record Leftovers(
     Partials.Listener listener) {
   private static final List<PartialTable> BY_ORIGIN_AND_APEX =
       List.of(
-          PartialTable.STAGED, PartialTable.REPAIRS, PartialTable.AHEAD, PartialTable.LAST_SEALS);
+          PartialTable.STAGED,
+          PartialTable.REPAIRS,
+          PartialTable.AHEAD,
+          PartialTable.LAST_SEALS,
+          PartialTable.OVERTAKEN);
 
   /** Whether what an origin says of this zone may be taken. */
   static boolean speaksFor(Origin origin, Zones zones, Name apex) {

@@ -81,7 +81,9 @@ enum PartialTable {
   /** Asking: origin and apex, to the epoch and sequence of the last seal of a whole replica. */
   LAST_SEALS,
   /** Asking: origin, to nothing. Its outstanding names are asked for again once it has format 4. */
-  UNANSWERED;
+  UNANSWERED,
+  /** Asking: origin and apex, to nothing. Zones whose replies have yet to reach a feed's head. */
+  OVERTAKEN;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

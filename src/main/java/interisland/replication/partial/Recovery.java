@@ -177,15 +177,22 @@ final class Recovery {
     if (replica.format() < 3 || zone == null || !isShowable(origin, zone)) {
       return false;
     }
-    Doubt doubt = repairs.doubt(origin, zone.apex());
-    // This is all the evidence that an origin of format 2 gives.
-    if (zone.head().epoch() == seal.epoch()
-        && (doubt == null || !doubt.wasWhole())
-        && seal.isBehind(zone.head())
-        && !zone.apex().isRoot()) {
-      lists.forked(zone.apex());
+    Name apex = zone.apex();
+    boolean behind =
+        zone.head().epoch() == seal.epoch() && seal.isBehind(zone.head()) && !apex.isRoot();
+    if (behind && !repairs.isOvertaken(origin, apex)) {
+      lists.forked(apex); // this is all the evidence that an origin of format 2 gives
     }
-    return lists.isForked(zone.apex()) || doubt != null;
+    if (lists.isForked(apex) || repairs.doubt(origin, apex) != null) {
+      return true;
+    }
+    if (behind) {
+      // A finding does not say what it answers, and the last may have been for an earlier head.
+      compareKeptHead(origin, apex);
+    } else {
+      repairs.caughtUp(origin, apex);
+    }
+    return behind;
   }
 
   private static boolean isShowable(Origin origin, @Nullable Zone zone) {
@@ -208,8 +215,13 @@ final class Recovery {
             .mapToLong(each -> ReplySection.digest(apex, each.getKey(), each.getValue()))
             .sum());
     replica.store().delete(origin.aheadKey(apex));
-    repairs.setDoubt(origin, apex, new Doubt(true, false, true));
+    repairs.overtaken(origin, apex);
     again.begin(origin, Scope.HELD, apex);
+    compareKeptHead(origin, apex);
+  }
+
+  private void compareKeptHead(Origin origin, Name apex) {
+    repairs.setDoubt(origin, apex, new Doubt(true, false, true));
     again.begin(origin, Scope.DOUBTED, apex);
   }
 

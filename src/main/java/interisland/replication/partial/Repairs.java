@@ -63,6 +63,22 @@ final class Repairs {
   /** Ends a repair or a doubt, as the zone has gone. */
   void forget(Origin origin, Name apex) {
     store.delete(key(origin, apex));
+    store.delete(overtakenKey(origin, apex));
+  }
+
+  /** Whether the zone has its head from a feed, and no reply is known to have reached that. */
+  boolean isOvertaken(Origin origin, Name apex) {
+    return store.get(overtakenKey(origin, apex)) != null;
+  }
+
+  void overtaken(Origin origin, Name apex) {
+    store.put(overtakenKey(origin, apex), new byte[0]);
+  }
+
+  void caughtUp(Origin origin, Name apex) {
+    if (isOvertaken(origin, apex)) {
+      store.delete(overtakenKey(origin, apex));
+    }
   }
 
   @Nullable Doubt doubt(Origin origin, Name apex) {
@@ -95,6 +111,10 @@ final class Repairs {
         .filter(row -> (row.value()[0] & WAS_WHOLE) == 0)
         .map(row -> Name.fromWire(row.key(), prefix.length))
         .toList();
+  }
+
+  private static byte[] overtakenKey(Origin origin, Name apex) {
+    return PartialTable.OVERTAKEN.key(origin.island).raw(apex.wire()).toBytes();
   }
 
   static byte[] prefix(Origin origin) {

@@ -86,6 +86,42 @@ class WholeForOthersTest {
     assertThat(answers()).isTrue();
   }
 
+  @Test
+  void theAnswerToAnEarlierComparisonIsNoFork() {
+    deliver(turnPartialTwice());
+    assertThat(hub.alarms()).isEmpty();
+    assertThat(answers()).isTrue();
+    earth.edit("earth");
+    sea.run(70_000);
+    assertThat(hub.zone("earth").soa()).isEqualTo(earth.zone("earth").soa());
+  }
+
+  @Test
+  void aForkIsStillFoundAfterTheAnswerToAnEarlierComparison() {
+    List<StreamMessage> slow = turnPartialTwice();
+    Head held = hub.zone("earth").head();
+    var _ = fork();
+    deliver(slow);
+    // The origin has forgotten the hub's names, and says nothing until it is asked.
+    hub.replica.entry(() -> partials.want(Name.of("host2.earth"), Type.A, false));
+    sea.run(200_000);
+    Head shown = hub.zone("earth").head();
+    assertThat(shown.sequence()).isEqualTo(held.sequence());
+    assertThat(held.chain()).startsWith(shown.chain()); // a seal has only its start
+    assertThat(hub.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+  }
+
+  /** Returns the replies, none of which has arrived. */
+  private List<StreamMessage> turnPartialTwice() {
+    List<StreamMessage> slow = holdReplies();
+    for (int i = 0; i < 2; i++) {
+      earth.edit("earth");
+      subscribe();
+      unsubscribe();
+    }
+    return slow;
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itKeepsTheWholeZoneUntilTheAdoption(boolean restored) {
