@@ -10,6 +10,6 @@ Script: `hub_loses_held_names_in_blackout`. Found by the independent record of m
 
 **Test.** `WholeForOthersTest.itsNamesAreAnsweredThroughABlackoutAndThenFollowAgain`.
 
-**Cost.** One command copies all of a zone's held names, and they cross the link twice.
+**Cost.** One command copies all of a zone's held names, and they cross the link twice. The zone's misses and changes wait for both crossings.
 
 **Afterwards.** The fix caused `second_unsubscribe_raises_false_fork`, and leaves `moved_alias_misses_once_zone_is_partial` open.
