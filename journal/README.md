@@ -479,6 +479,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `ceded_zone_leaps_past_its_heir` | fixed | [notes](bugs/ceded_zone_leaps_past_its_heir.md) |
 | `old_ending_hides_told_serial` | open | [notes](bugs/old_ending_hides_told_serial.md) |
 | `corrected_origin_clock_freshens_followed_zone` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `member_added_in_dispute_answers_wrongly` | open | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
+| `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
+| `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
+| `moved_alias_misses_once_zone_is_partial` | open | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

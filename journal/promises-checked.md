@@ -69,6 +69,23 @@ Most of those lay between versions, or in what a fix newly kept or waited for. T
 
 The fixes that followed went to seven more checks, one of which was cut short, and again each found something. Two records then seemed to lose or repeat updates; [both were the judge's fault](record-false-alarms.md) when they were reproduced.
 
+## Checks at 20b5094e
+
+| part | how | result |
+|---|---|---|
+| mixed versions and hubs | 17 records, with 1.84 million answers, 110,533 saved updates and 94,467 tickets: islands of 0.3.0 beside new ones, changing plans and hubs, full disks, wiped relays with rotated keys, forks, moves and restores | no loss, wrong answer or older serial in the records, apart from origins that were put back on purpose; four scripts. Times, clocks, power cuts, access and limits were not judged |
+| clients and connectors | four random runs, two through an upgrade; Unbound as the way out | seven scripts, all of bugs that 0.3.0 has too |
+| the operator's tools | 13 random runs, with 64 restores, 35 salvages and 54 moves; data of all three earlier versions | five scripts. Not all older serials in those runs were traced |
+
+Ten checks of fixes ran before and after these, and again each found something.
+
+These leads were seen once and not followed:
+
+- A hidden zone was published while the only restored gateway that knew of its `hide` was down.
+- `hiding-unknown` stayed after both a hub and its origin were restored.
+- In one record, 25 tickets could not be confirmed in their inboxes. In one upgrade, 12 entries of an inbox read `pending`, probably at a gateway of 0.3.0.
+- `bad-bundles` lingered without cause, and `link-lossy` cleared while 65% of packets were still lost.
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.

@@ -11,3 +11,5 @@ Script: `clean_thin_link_waits_after_one_loss`. Found by the independent check o
 **Test.** `CleanHopTest.aLossOnAThinHopCostsNoRoundTrip`, which fails without the fix. Four earlier forms gave the same result with and without it, as the other island had never sent spare repair, so the hop was never clean.
 
 **Cost.** A thin link keeps the full repair behind each miss.
+
+**An independent check reports:** "I lost one request at 9.6, 128, 1,500 and 2,000 kbit/s with 5 s each way, and each miss took at most 11 s."

@@ -11,3 +11,5 @@ Found by the independent check of the cluster's fixes. The fix of [K28](k28-wron
 **Test.** `AstrayTest.removingTheWrongOneOfTwoEndsTheRefusal`, in the cases where the zones differ.
 
 **Cost.** None for lookups. Which member goes is the operator's choice.
+
+**An independent check reports:** "In disputes about zones I removed a wrong leader of two, and a dead and then a wrong member of three, which all held, but `member add` and `replace` under a wrong leader made the new member answer the wrong record for 4 s."

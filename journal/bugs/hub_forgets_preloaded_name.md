@@ -13,3 +13,5 @@ Script: `hub_forgets_preloaded_name`. Found by the independent record of mixed v
 **Cost.** Such a name counts towards the limit of held names until it expires.
 
 **An independent check reports:** "I changed held names while their zone was whole, then unsubscribed in a blackout and dropped some; they were kept, followed the origin again, and went when dropped after the turn."
+
+**Also seen by that check.** `names drop` drops nothing while the zone is whole, as before.

@@ -11,3 +11,5 @@ Script: `localhost_soa_is_taken_for_override`. Found by the independent check of
 **Test.** `OutsideTest.aRealSoaThatLooksLikeTheGatewaysIsBelieved`.
 
 **Cost.** A resolver that forwards an outside name to the gateway is believed again once the override ends, for the denial's TTL.
+
+**An independent check reports:** "I reran the finder's script once, and it passed."

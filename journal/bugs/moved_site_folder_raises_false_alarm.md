@@ -11,3 +11,5 @@ Script: `moved_site_folder_raises_false_alarm`. Found by the independent check o
 **Test.** `ZoneEditsTest`, of the new rule alone. The script passes.
 
 **Cost.** A folder that is copied, and not moved, still raises the alarm.
+
+**An independent check reports:** "I moved a site twice with no alarm, but a symlink at the old place brought the false alarm back, and a real edit from `z` to `v2/z` with the old folder gone raised none."

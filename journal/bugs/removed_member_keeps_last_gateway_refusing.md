@@ -11,3 +11,5 @@ Found by the independent check of the cluster's fixes. The fix of [K28](k28-wron
 **Test.** `AstrayTest.removingTheWrongOneOfTwoEndsTheRefusal`.
 
 **Cost.** Nothing checks the operator's choice. If the right member is removed, the wrong one answers from its state.
+
+**An independent check reports:** "I removed the wrong member down to one gateway in two disputes about zones, and each time the last answered rightly at once and the removed one went on refusing; I tried no dispute about tickets."

@@ -11,3 +11,5 @@ Script: `root_zone_denies_suffix_at_partial_replica`. Found by the independent c
 **Test.** The script was run again. `ZoneAboveTest.aSuffixStillBarsTheRootZone` holds the claim in place.
 
 **Cost.** The older bug is open again.
+
+**An independent check reports:** "I reran the finder's script once, and both islands answered REFUSED."

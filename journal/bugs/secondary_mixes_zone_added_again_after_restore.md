@@ -11,3 +11,5 @@ Script: `secondary_mixes_zone_added_again_after_restore`. Found by the independe
 **Test.** `EarlierLifeTest.soMayThoseAfterOneThatIsKeptInPlaceOfALeap`.
 
 **Cost.** Each secondary of such a zone takes it whole once after a gateway starts.
+
+**An independent check reports:** "I reran the script and added an unsigned zone again with `--keep-serial` at a lower, the same and a higher serial, and BIND equalled the island each time, after two whole transfers in the first case."
