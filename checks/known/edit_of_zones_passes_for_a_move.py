@@ -5,7 +5,8 @@ Cause: ZoneEdits.hasMoved takes any path with the same last part for a move, eve
 With --control the old folder is kept. Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
 from rig import *
-import json, urllib.request
+import json
+import urllib.request
 
 
 def status():
