@@ -12,8 +12,6 @@ Script: `hub_loses_held_names_in_blackout`. Found by the independent record of m
 
 **Cost.** One command copies all of a zone's held names, and they cross the link twice.
 
-**An independent check reports:** "I unsubscribed in a blackout with seven kinds of held name, a kill and a 0.3.0 origin, then with up to 600,000 names, and repeatedly under updates; names were kept, except a moved alias, and repeated turns raised a false fork (both are finds)."
-
 **Cost.** One command copies all of a zone's held names, and they cross the link twice. The zone's misses and changes wait for both crossings.
 
 **Afterwards.** The fix caused `second_unsubscribe_raises_false_fork`, and leaves `moved_alias_misses_once_zone_is_partial` open.
