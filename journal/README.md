@@ -483,6 +483,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
 | `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
 | `moved_alias_misses_once_zone_is_partial` | open | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
+| `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |
+| `removed_zones_fill_heirs_patterns` | open | [notes](bugs/removed_zones_fill_heirs_patterns.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

@@ -77,7 +77,7 @@ The fixes that followed went to seven more checks, one of which was cut short, a
 | clients and connectors | four random runs, two through an upgrade; Unbound as the way out | seven scripts, all of bugs that 0.3.0 has too |
 | the operator's tools | 13 random runs, with 64 restores, 35 salvages and 54 moves; data of all three earlier versions | five scripts. Not all older serials in those runs were traced |
 
-Ten checks of fixes ran before and after these, and again each found something.
+Eleven checks of fixes ran before and after these, and again each found something. A record of all faults at 79819285 (seed 9201, 500 lookups a second) broke no rule; its times were not judged.
 
 These leads were seen once and not followed:
 

@@ -10,4 +10,4 @@ Script: `ceded_zone_leaps_past_its_heir`. Found by the independent check of the 
 
 **Test.** `EarlierLifeTest.aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap`. A first form passed without the fix, probably because the neighbour heard of the move and told nothing; the order is now local.
 
-**Cost.** None known. No independent check has tried this fix.
+**Cost.** Its check found [one more bug](undone_move_loses_told_leap.md).

@@ -458,6 +458,8 @@ class EarlierLifeTest {
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
+    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 5050))
+        .isEqualTo(ReusedSerials.Reuse.KNOWN);
   }
 
   private void hearMars() {

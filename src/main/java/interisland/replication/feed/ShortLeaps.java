@@ -89,12 +89,13 @@ final class ShortLeaps {
       endings.wasShown(apex, furthest, next);
       return;
     }
-    if (shared) {
-      ReusedSerials.note(context.store(), apex, first, furthest);
-    }
-    boolean chosen = registry.settings.chosenSerials.contains(apex);
     // The zone's new origin goes on from the serial that it was left at.
     boolean left = passed && !context.island().equals(registry.topology().owner(apex));
+    if (shared) {
+      // If its move is undone, it counts through the serials that a leap would have passed.
+      ReusedSerials.note(context.store(), apex, first, left ? next : furthest);
+    }
+    boolean chosen = registry.settings.chosenSerials.contains(apex);
     if (next != present
         && !chosen
         && !left
