@@ -1,18 +1,20 @@
 # A secondary mixed two histories after a chosen serial or a rewind
 
-It was left over from [the fix for the two sides of a fork](secondary_mixes_two_sides_of_a_fork.md), and found by reading. **Open for secondaries that share an address and a key.**
+It was left over from [the fix for the two sides of a fork](secondary_mixes_two_sides_of_a_fork.md), and found by reading.
 
 **How it showed.** After `restore --serial` or `rewind`, a zone counts through serials that it had shown after the backup. A secondary at one of them was sent the steps of the new history.
 
 **Cause.** The island does not know how far its earlier life got, so it noted no serials as reused.
 
-**Fix.** From format 4, either order marks the zone's following serials as possibly reused. A gateway answers an IXFR from one of them with the whole zone, and with steps only once that client has come back with that serial or a later one (`ServedClients`).
+**Fix.** From format 4, either order marks the zone's following serials as possibly reused. A gateway answers an IXFR from one of them with the whole zone.
 
-**Tests.** `TransfersTest.afterARewindASecondaryTakesTheWholeZoneOnceAndThenTheSteps`, and `EarlierLifeTest.serialsAfterAChosenOneMayHaveBeenShownBefore`.
+**Tests.** `TransfersTest.afterARewindSecondariesWithOneAddressAndKeyEachTakeTheWholeZone`, and `EarlierLifeTest.serialsAfterAChosenOneMayHaveBeenShownBefore`.
 
-**Cost.** One row for such a zone. Each of its secondaries takes it whole once from each gateway, and again after that restarts. A gateway remembers 100,000 pairs of secondary and zone.
+**A first fix fell short** (`secondaries-share-an-address`). It sent steps to a client that had taken the whole zone once. An IXFR names only a serial, so two secondaries with one address and key look the same.
+Counting the transfers that ended at each serial fails too: both secondaries ask from the dead one's serial once the zone passes it, and either may ask first.
 
-**What is open.** An IXFR names only a serial, so two secondaries with one address and key look the same (`secondaries-share-an-address`, in `TransfersTest`). Always sending the whole zone would mend that, and end IXFR of the zone for good.
+**Cost.** One row for such a zone, and its secondaries take it whole at every change. That ends when the operator raises the serial by over 2,000 million (`theStepsReturnOnceTheSerialIsRaisedPastAnyThatARewindRepeats`).
+
 A secondary at the very serial that the island has sees no reason to ask, and is set right at the next change.
 
 **A lead that was no bug.** `RestoredSerials` has one row for each apex that a restore began, which the next restore overwrites. So the rows do not grow with time, and are no more than those kept for removed zones.

@@ -12,4 +12,4 @@
 
 **Cost.** A secondary at one of those serials takes the whole zone once.
 
-**Not covered.** A secondary that takes an IXFR before any neighbour is heard. For a zone that was added after the restore, the range begins at its present serial.
+**Not covered.** A secondary that takes an IXFR before any neighbour is heard has [a fix of its own](secondary-before-a-neighbour.md). For a zone that was added after the restore, the range begins at its present serial.

@@ -22,6 +22,7 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
+import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.AdoptionLoss;
 import interisland.replication.feed.FeedCommand;
@@ -354,6 +355,22 @@ class EarlierLifeTest {
     assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
     assertThat(isReused(reached + 1)).isFalse();
     assertThat(serial("earth")).isEqualTo(100_001_280);
+  }
+
+  @Test
+  void aRestoredIslandThatHasHeardNoNeighbourDoubtsTheSerialsOfItsSecondaries() {
+    start(Neighbour.WHOLE);
+    Path backup = backUp();
+    assertThat(setSerial(1280)).isNull();
+    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.NONE);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+  }
+
+  private ReusedSerials.Reuse reuseOf(int serial) {
+    var earth = gateway("earth").island();
+    return new Endings(earth.state(), earth.ledger()).reuseOf(EARTH, serial);
   }
 
   @Test

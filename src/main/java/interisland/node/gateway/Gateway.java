@@ -26,6 +26,7 @@ import interisland.origin.serial.ReusedSerials;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.origin.update.Updater;
+import interisland.origin.zones.Endings;
 import interisland.serve.dns.RequestDispatcher;
 import interisland.ticket.BatchingIssuer;
 import interisland.ticket.Journal;
@@ -149,7 +150,7 @@ public final class Gateway {
   private ReusedSerials.Reuse reuseOf(Name apex, int serial) {
     return cluster.isInDoubt(Keyspace.LEDGER) || cluster.isInDoubt(Keyspace.SHOWN)
         ? ReusedSerials.Reuse.KNOWN
-        : ReusedSerials.of(island.state().store(), apex, serial);
+        : new Endings(island.state(), island.ledger()).reuseOf(apex, serial);
   }
 
   /** Returns at once. The gateway refuses lookups until it has joined its island. */

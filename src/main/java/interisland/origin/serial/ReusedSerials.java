@@ -19,7 +19,9 @@ public record ReusedSerials(int from, int to) {
   /** Whether a serial stood for other records. */
   public enum Reuse {
     NONE,
-    /** The island has lost its record of how far the zone got. */
+    /** The island has lost its record of how far the zone got, and its leap may have been short. */
+    UNLIKELY,
+    /** It has lost that record, and the zone has not leapt. */
     POSSIBLE,
     KNOWN
   }

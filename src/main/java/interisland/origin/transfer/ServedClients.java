@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
- * The secondaries that this node has sent a whole zone in place of an IXFR. A serial that may have
- * been shown before a restore is taken for one of the present history only from those. A secondary
+ * The secondaries that this node has sent a whole zone in place of an IXFR. After a leap that may
+ * have been short, a serial is taken for one of the present history only from those. A secondary
  * that is forgotten takes the whole zone again. The state loop owns it.
  */
 final class ServedClients {

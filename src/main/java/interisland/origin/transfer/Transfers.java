@@ -186,8 +186,8 @@ public final class Transfers {
   private boolean isOfThisHistory(KeyedRequest request, Zone zone, int serial) {
     return switch (reused.apply(zone.apex(), serial)) {
       case NONE -> true;
-      case POSSIBLE -> clients.vouchFor(request, serial, Serials.of(soa(zone)));
-      case KNOWN -> false;
+      case UNLIKELY -> clients.vouchFor(request, serial, Serials.of(soa(zone)));
+      case POSSIBLE, KNOWN -> false;
     };
   }
 

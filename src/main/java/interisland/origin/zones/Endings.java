@@ -11,6 +11,8 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.LastShown;
+import interisland.origin.serial.ReusedSerials;
+import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -66,6 +68,14 @@ public final class Endings {
       return OptionalInt.of(shown.serial());
     }
     return ending == null ? OptionalInt.empty() : OptionalInt.of(ending.serial);
+  }
+
+  /** Whether a secondary may have this serial of a zone from another history than the present. */
+  public Reuse reuseOf(Name apex, int serial) {
+    Reuse noted = ReusedSerials.of(replica.store(), apex, serial);
+    Zone zone = replica.zones().snapshot().get(apex);
+    boolean leapt = zone != null && SerialGuard.isNumberedBy(replica.island(), zone) && leaps() > 0;
+    return noted == Reuse.NONE && leapt ? Reuse.UNLIKELY : noted;
   }
 
   /** Whether these records are known not to be those that the apex last had. */

@@ -15,7 +15,7 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
-import interisland.origin.serial.ReusedSerials;
+import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
@@ -55,7 +55,7 @@ final class ExchangeRig {
       new Transfers(
           replica,
           ledger,
-          (apex, serial) -> ReusedSerials.of(replica.state.store(), apex, serial),
+          new Endings(replica.state, ledger)::reuseOf,
           replica.state.loop(),
           replica.state.background());
   final KeyedExchange exchange =

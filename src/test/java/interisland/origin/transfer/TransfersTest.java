@@ -13,6 +13,7 @@ import interisland.base.health.Refusal;
 import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.TsigKey;
@@ -21,6 +22,7 @@ import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
+import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.io.IOException;
@@ -169,8 +171,11 @@ class TransfersTest {
   }
 
   @Test
-  void afterARewindASecondaryTakesTheWholeZoneOnceAndThenTheSteps() throws IOException {
-    rewindAndReach3();
+  void afterALeapASecondaryTakesTheWholeZoneOnceAndThenTheSteps() throws IOException {
+    rig.create(1, List.of());
+    leap();
+    rig.change(2, List.of(), List.of(B));
+    rig.change(3, List.of(), List.of());
     assertThat(rig.transfer(ixfr(4))).containsExactly(soa(3));
     // The first transfer may have been cut.
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -182,13 +187,44 @@ class TransfersTest {
 
   /** The second has serial 4 of the earlier life. */
   @Test
-  @KnownBug("secondaries-share-an-address")
-  void soDoesASecondWithTheSameAddressAndKey() throws IOException {
+  void afterARewindSecondariesWithOneAddressAndKeyEachTakeTheWholeZone() throws IOException {
     rewindAndReach3();
+    assertThat(rig.transfer(ixfr(4))).containsExactly(soa(3));
+    assertThat(rig.transfer(ixfr(2))).containsExactlyInAnyOrder(soa(3), NS, B, soa(3));
+    rig.change(4, List.of(), List.of());
+    rig.change(5, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(4))).contains(NS, B);
+    assertThat(rig.transfer(ixfr(3))).contains(NS, B);
+  }
+
+  @Test
+  void theStepsReturnOnceTheSerialIsRaisedPastAnyThatARewindRepeats() throws IOException {
+    rewindAndReach3();
+    int raised = 3 + Serials.MAX_LEAP;
+    rig.change(raised, List.of(), List.of());
+    rig.change(raised + 1, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(raised)))
+        .containsExactly(soa(raised + 1), soa(raised), soa(raised + 1), soa(raised + 1));
+  }
+
+  /** The second has serial 4 of an earlier life that outran the leap. */
+  @Test
+  @KnownBug("secondaries-share-an-address-past-the-leap")
+  void afterALeapSecondariesWithOneAddressAndKeyEachTakeTheWholeZone() throws IOException {
+    rig.create(2, List.of(B));
+    leap();
+    rig.change(3, List.of(), List.of());
     var _ = rig.transfer(ixfr(2));
     rig.change(4, List.of(), List.of());
     rig.change(5, List.of(), List.of());
-    assertThat(rig.transfer(ixfr(4))).as("secondaries-share-an-address").contains(NS, B);
+    assertThat(rig.transfer(ixfr(4))).as("secondaries-share-an-address-past-the-leap").contains(B);
+  }
+
+  private void leap() {
+    var state = rig.replica.state;
+    ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    rig.replica.entry(() -> state.zones().setInfo(EARTH, own));
+    rig.replica.entry(() -> new Endings(state, rig.ledger).leap(1000));
   }
 
   private void rewindAndReach3() {
