@@ -19,6 +19,7 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
@@ -35,9 +36,11 @@ import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
@@ -464,19 +467,70 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
     assertThat(setSerial(SHOP, 5010)).isNull();
-    Federation held = gateway("earth").island().directory().federation();
-    Party mars =
-        held.parties().stream().filter(each -> each.name().equals("mars")).findAny().orElseThrow();
-    List<Name> suffixes = List.of(Name.of("mars."), SHOP);
-    Party heir = new Party("mars", mars.number(), mars.kind(), suffixes, mars.keys(), true);
-    order(
-        "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, true));
+    giveMars(true, SHOP);
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
     assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 5050))
         .isEqualTo(ReusedSerials.Reuse.KNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,remove", "true,remove", "false,rewind", "false,undo", "true,undo"})
+  void aZoneThatMovedAwayBeforeTheRestoreMisses(boolean knownToTheBackup, String cure) {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    Path before = backUp();
+    giveMars(false, SHOP);
+    world.run(20_000);
+    Path backup = knownToTheBackup ? backUp() : before;
+    byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
+    order("mars", new OwnZoneCommand.Add(SHOP, 1, 0, part, true, World.DAY, false));
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    world.run(20_000);
+
+    restore(backup);
+    world.site("earth").machines().forEach(Machine::kill);
+    world.start();
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
+    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+
+    switch (cure) {
+      case "remove" -> order("earth", new OwnZoneCommand.Remove(SHOP));
+      case "rewind" -> order("earth", new Rewind(ALL));
+      default -> giveMars(false);
+    }
+    world.run(20_000);
+    assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
+    assertThat(LapsedZones.has(gateway("earth").island().state().store(), SHOP)).isFalse();
+    if (!cure.equals("remove")) {
+      assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+    }
+  }
+
+  @Test
+  void oneThatMovesAwayAfterItIsServed() {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    restore(backUp());
+    giveMars(false, SHOP);
+    world.run(20_000);
+    assertThat(alarms("earth")).contains("zone-moved");
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+  }
+
+  private Answer.Status statusOfShop() {
+    return Lookup.answer(gateway("earth").fence().latest().zones(), SHOP, Type.SOA, world.now())
+        .status();
+  }
+
+  private void giveMars(boolean local, Name... more) {
+    Party mars = gateway("earth").island().directory().federation().party("mars");
+    List<Name> suffixes = Stream.concat(Stream.of(Name.of("mars.")), Stream.of(more)).toList();
+    Party heir = new Party("mars", mars.number(), mars.kind(), suffixes, mars.keys(), true);
+    order(
+        "earth",
+        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, local));
   }
 
   private void hearMars() {

@@ -13,12 +13,14 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
+import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
@@ -189,6 +191,10 @@ public record Restoration(
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
     RestoredSerials.note(made.state(), zone.apex(), serial(zone), next);
+    Claim claim = made.state().zones().snapshot().claim(zone.apex());
+    if (claim == null || !claim.island().equals(island)) {
+      LapsedZones.hold(made.state(), zone.apex());
+    }
     return new Renewed(zone.apex(), serial(zone), next);
   }
 

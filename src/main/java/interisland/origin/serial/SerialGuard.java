@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class SerialGuard implements StateModule<Rewind> {
   private static final String ALARM = "older-serial";
   private static final String HELD_BACK_ALARM = "formed-again";
+  private static final String LAPSED_ALARM = "moved-before-restore";
   private static final String SIGNER_ALARM = "awaits-signer";
 
   private final Replica replica;
@@ -43,6 +44,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
   private final NavigableSet<Name> heldBack = new TreeSet<>();
   private final NavigableSet<Name> awaitingSigner = new TreeSet<>();
+  private final NavigableSet<Name> lapsed = new TreeSet<>();
   private final Set<String> alarmsDue = new TreeSet<>();
   private Set<Name> changed = new HashSet<>();
 
@@ -107,7 +109,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public Object apply(Rewind rewind) {
     List<Name> freed =
-        Stream.concat(barredByOrigin.values().stream(), Stream.of(heldBack, awaitingSigner))
+        Stream.concat(barredByOrigin.values().stream(), Stream.of(heldBack, awaitingSigner, lapsed))
             .flatMap(Set::stream)
             .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))
             .toList();
@@ -131,6 +133,7 @@ public final class SerialGuard implements StateModule<Rewind> {
     barredByOrigin.clear();
     heldBack.clear();
     awaitingSigner.clear();
+    lapsed.clear();
     before.all().forEach(zone -> index(zone, true));
     showAlarms();
   }
@@ -138,6 +141,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public void finishEntry() {
     awaitingSigner.stream().filter(changed::contains).forEach(this::endWaitIfSigned);
+    changed.stream().filter(lapsed::contains).sorted().forEach(this::endLapseIfOver);
     Zones now = replica.zones().snapshot();
     if (!changed.isEmpty()) {
       List<Name> shownAgain = new ArrayList<>();
@@ -169,6 +173,13 @@ public final class SerialGuard implements StateModule<Rewind> {
     } else if (SignerWaits.isEndedBy(requireNonNull(before.get(apex)), zone)) {
       SignerWaits.end(replica.store(), apex);
       replica.zones().setInfo(apex, zone.info().withWithheld(false));
+    }
+  }
+
+  private void endLapseIfOver(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone == null || !isHeldBack(replica.island(), zone)) {
+      LapsedZones.end(replica.store(), apex);
     }
   }
 
@@ -210,7 +221,10 @@ public final class SerialGuard implements StateModule<Rewind> {
     if (zone != null && isHeldBack(replica.island(), zone)) {
       heldBack.remove(zone.apex());
       awaitingSigner.remove(zone.apex());
-      if (present) {
+      lapsed.remove(zone.apex());
+      if (present && LapsedZones.has(replica.store(), zone.apex())) {
+        lapsed.add(zone.apex());
+      } else if (present) {
         (SignerWaits.has(replica.store(), zone.apex()) ? awaitingSigner : heldBack)
             .add(zone.apex());
       }
@@ -245,6 +259,18 @@ public final class SerialGuard implements StateModule<Rewind> {
                       + " `zone load` each, signed with a serial above any that was served."
                       + " `interisland rewind %2$s` shows one as it is")
                   .formatted(awaitingSigner.size(), awaitingSigner.first()));
+    }
+    if (lapsed.isEmpty()) {
+      replica.alarms().clear(LAPSED_ALARM, replica.island());
+    } else {
+      replica
+          .alarms()
+          .raise(
+              LAPSED_ALARM,
+              replica.island(),
+              ("%d zone(s), among them %s, moved away before this island was restored, so their names miss."
+                      + " `zone remove` each once its new island has it. `interisland rewind %2$s` shows one as it is")
+                  .formatted(lapsed.size(), lapsed.first()));
     }
     if (heldBack.isEmpty()) {
       replica.alarms().clear(HELD_BACK_ALARM, replica.island());

@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.dns.Name;
+import interisland.origin.serial.LapsedZones;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -60,7 +61,11 @@ final class Moves {
 
   /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */
   void reassign(Replicas replicas, Serving serving) {
+    NavigableSet<Name> before = new TreeSet<>(ceded);
     findCeded();
+    if (context.replica().format() > 3) {
+      holdLapsed(before);
+    }
     for (boolean gaining : new boolean[] {false, true}) {
       for (Feed feed : registry.all()) {
         if (!feed.own
@@ -87,6 +92,21 @@ final class Moves {
     listener.suffixesMoved();
   }
 
+  /** A restored island hears again of moves that its backup lacks. */
+  private void holdLapsed(NavigableSet<Name> before) {
+    for (Name apex : before) {
+      if (!ceded.contains(apex)) {
+        LapsedZones.release(context.replica(), apex);
+      }
+    }
+    for (Name apex : ceded) {
+      long ordered = orderedAt(apex);
+      if (!before.contains(apex) && ordered != 0 && ordered <= registry.settings.restoredAt) {
+        LapsedZones.hold(context.replica(), apex);
+      }
+    }
+  }
+
   /** All age from the earliest loss that is not settled yet, so none looks younger than it is. */
   private void ageCeded() {
     if (aging == ceded.isEmpty() && context.replica().format() > 3) {
@@ -95,18 +115,21 @@ final class Moves {
     }
   }
 
-  /** The order that moved a zone changed our suffixes or its new owner's, perhaps long ago. */
   private long cededAt() {
     long earliest = context.replica().time();
     for (Name apex : ceded) {
-      String owner = registry.topology().owner(apex);
-      long ordered =
-          Math.max(
-              context.directory().termsStatedAt(context.island()),
-              owner == null ? 0 : context.directory().termsStatedAt(owner));
+      long ordered = orderedAt(apex);
       earliest = ordered == 0 ? earliest : Math.min(earliest, ordered);
     }
     return earliest;
+  }
+
+  /** The order that moved a zone changed our suffixes or its new owner's. 0 if it has no time. */
+  private long orderedAt(Name apex) {
+    String owner = registry.topology().owner(apex);
+    return Math.max(
+        context.directory().termsStatedAt(context.island()),
+        owner == null ? 0 : context.directory().termsStatedAt(owner));
   }
 
   /** A reply can bring a partial replica before any list has named it. */

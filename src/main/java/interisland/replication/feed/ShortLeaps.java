@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
@@ -99,7 +100,7 @@ final class ShortLeaps {
     if (next != present
         && !chosen
         && !left
-        && !zone.info().withheld()
+        && (!zone.info().withheld() || LapsedZones.has(context.store(), apex))
         && !Admission.isSigned(zone)) {
       Draft draft = context.ledger().draft(apex);
       draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));

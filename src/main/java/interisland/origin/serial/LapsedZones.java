@@ -1,0 +1,49 @@
+package interisland.origin.serial;
+
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.cluster.state.Replica;
+import interisland.dns.Name;
+import interisland.zone.Zone;
+
+/**
+ * The own zones that had moved away before a restore brought them back. The island may have shown
+ * the new origin's zone since the backup, so each is held back until it is removed, rewound or ours
+ * again. They are noted from format 4.
+ */
+public final class LapsedZones {
+  private LapsedZones() {}
+
+  /** For an own zone that lost its suffix before the epoch began. */
+  public static void hold(Replica replica, Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone != null
+        && SerialGuard.isNumberedBy(replica.island(), zone)
+        && !zone.info().behind()
+        && RestoredSerials.of(replica, apex).first() != null) {
+      replica.store().put(key(apex), new byte[0]);
+      replica.zones().setInfo(apex, zone.info().withWithheld(true));
+    }
+  }
+
+  /** For an own zone whose suffix has come back. */
+  public static void release(Replica replica, Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone != null && has(replica.store(), apex)) {
+      end(replica.store(), apex);
+      replica.zones().setInfo(apex, zone.info().withWithheld(false));
+    }
+  }
+
+  public static boolean has(Store store, Name apex) {
+    return store.get(key(apex)) != null;
+  }
+
+  static void end(Store store, Name apex) {
+    store.delete(key(apex));
+  }
+
+  private static byte[] key(Name apex) {
+    return Keyspace.SHOWN.key(5).raw(apex.wire()).toBytes();
+  }
+}
