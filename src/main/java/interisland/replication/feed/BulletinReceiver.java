@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class BulletinReceiver {
     SignedHeartbeat beat = judge(feed, list, feed.catalog.rootAfter(change));
     if (beat != null) {
       heartbeats.take(feed, beat, change);
-      taken(feed);
+      taken(feed, bulletin);
     }
   }
 
@@ -107,7 +108,7 @@ final class BulletinReceiver {
       if (to == ToldList.END) {
         end(feed);
         heartbeats.take(feed, beat, Catalog.Change.NONE, intake.arrivedAt);
-        taken(feed);
+        taken(feed, list.bulletin);
       }
     }
   }
@@ -205,6 +206,7 @@ final class BulletinReceiver {
       if (context.replica().format() > 3) {
         state.nextZoneId = list.bulletin.nextZoneId();
         compare(feed, list.bulletin.numberings(), sameEpoch);
+        new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
       }
       return beat;
     } else {
@@ -233,7 +235,8 @@ final class BulletinReceiver {
     }
   }
 
-  private static void taken(Feed feed) {
+  private void taken(Feed feed, FeedMessage.Bulletin bulletin) {
+    heartbeats.reclaim(feed, Set.copyOf(bulletin.ceded()));
     Feed.State state = feed.state;
     state.reusedFrom = null;
     state.beating = true;

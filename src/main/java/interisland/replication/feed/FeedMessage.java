@@ -50,7 +50,8 @@ sealed interface FeedMessage {
    * @param complete whether the entries are the whole list
    * @param nextZoneId see {@link Feed.State#nextZoneId}. It follows the rest of the table, where
    *     formats before 4 do not look
-   * @param numberings they end the table, unless no zone has come or gone
+   * @param numberings they come next, unless no zone has come or gone
+   * @param ceded see {@link CededListings}. They end the table, if there are any
    */
   record Bulletin(
       SignedHeartbeat beat,
@@ -58,10 +59,11 @@ sealed interface FeedMessage {
       List<Entry> entries,
       List<Long> delisted,
       long nextZoneId,
-      Numberings numberings)
+      Numberings numberings,
+      List<Long> ceded)
       implements FeedMessage {
     Bulletin(SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
-      this(beat, complete, entries, delisted, 0, Numberings.NONE);
+      this(beat, complete, entries, delisted, 0, Numberings.NONE, List.of());
     }
 
     @Override
@@ -82,8 +84,12 @@ sealed interface FeedMessage {
       delisted.forEach(id -> ids.write(table, id));
       if (nextZoneId != 0) {
         table.varint(nextZoneId);
-        if (!numberings.equals(Numberings.NONE)) {
+        if (!numberings.equals(Numberings.NONE) || !ceded.isEmpty()) {
           numberings.write(table);
+        }
+        if (!ceded.isEmpty()) {
+          table.varint(ceded.size());
+          ceded.forEach(id -> ids.write(table, id));
         }
       }
       Packing.write(out, table);
@@ -131,7 +137,10 @@ sealed interface FeedMessage {
           entries,
           delisted,
           table.remaining() > 0 ? table.varint() : 0,
-          table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE);
+          table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE,
+          table.remaining() > 0
+              ? Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table))
+              : List.of());
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,19 +55,19 @@ final class FeedSender {
   private final CopyMaker copyMaker;
   private final Crowding crowding;
   private final FeedAgenda agenda;
-  private final Supplier<Feed> own;
+  private final Supplier<Registry> registry;
 
   /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
   private final Set<Pipeline> resting = new HashSet<>();
 
   FeedSender(
       Context context,
-      Supplier<Feed> own,
+      Supplier<Registry> registry,
       CopyMaker copyMaker,
       Crowding crowding,
       FeedAgenda agenda) {
     this.agenda = agenda;
-    this.own = own;
+    this.registry = registry;
     this.crowding = crowding;
     this.context = context;
     this.copyMaker = copyMaker;
@@ -174,6 +175,7 @@ final class FeedSender {
     long nextZoneId = feed.state.nextZoneId;
     Numberings numberings =
         complete || feed.catalog.isReshapedAfter(listSent) ? feed.numberings() : Numberings.NONE;
+    List<Long> ceded = ceded(feed);
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -189,8 +191,21 @@ final class FeedSender {
               entries,
               delisted,
               nextZoneId,
-              numberings);
+              numberings,
+              ceded);
         });
+  }
+
+  private List<Long> ceded(Feed feed) {
+    if (!feed.own) {
+      return new CededListings(context.store(), feed.origin).ids();
+    }
+    return registry.get().moves.ceded.stream()
+        .map(feed.catalog::get)
+        .filter(Objects::nonNull)
+        .map(Listing::id)
+        .sorted()
+        .toList();
   }
 
   /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */
@@ -280,7 +295,7 @@ final class FeedSender {
               REST_MS,
               () -> {
                 resting.clear();
-                pump(own.get());
+                pump(registry.get().own());
               });
     }
     resting.add(pipeline);

@@ -23,7 +23,8 @@ enum FeedTable {
   FLOORS(14),
   CARRIED(15),
   LONG_LISTS(16),
-  CARRIED_HEADS(17);
+  CARRIED_HEADS(17),
+  CEDED(18);
 
   private final int code;
 

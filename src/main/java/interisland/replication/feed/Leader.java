@@ -33,7 +33,7 @@ final class Leader {
     this.inbox = inbox;
     copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
     crowding = new Crowding(context);
-    sender = new FeedSender(context, () -> registry.get().own(), copyMaker, crowding, agenda);
+    sender = new FeedSender(context, registry, copyMaker, crowding, agenda);
   }
 
   /**

@@ -378,7 +378,7 @@ final class Replicas {
       if (awaited.size() < holding.awaited().size()) {
         feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
       }
-      withheld = (feed.state.unconfirmed && withheld) || sequence < holding.floor();
+      withheld = (withheld && isUnconfirmed(feed, listing)) || sequence < holding.floor();
     }
     ZoneInfo info =
         new ZoneInfo(
@@ -393,6 +393,13 @@ final class Replicas {
         listener.zoneChanged(listing.apex());
       }
     }
+  }
+
+  /** Whether this island was restored, and no heartbeat since then speaks for the zone. */
+  private boolean isUnconfirmed(Feed feed, Listing listing) {
+    return feed.state.unconfirmed
+        || (feed.state.restoredAt != 0
+            && new CededListings(context.store(), feed.origin).has(listing.id()));
   }
 
   /** When a listing's sequence was the newest, by our own clock. */

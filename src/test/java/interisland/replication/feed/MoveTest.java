@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import interisland.KnownBug;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
@@ -19,6 +20,7 @@ import interisland.origin.update.UpdateCommand;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.Tickets;
@@ -105,6 +107,35 @@ class MoveTest {
     assertThat(move.answer(move.earth).zones().getFirst().zone().info().origin())
         .isEqualTo("earth");
     move.take(List.of(Step.EARTH_REMOVES)).finish();
+  }
+
+  /** Mars may have shown Luna's zone, in the time that it has forgotten. */
+  @Test
+  void aRestoredReplicaDoesNotShowAZoneThatItsOriginKnowsToHaveMoved() {
+    Move move = new Move(THROUGH_HUB, 4, 4);
+    move.take(List.of(Step.EARTH_HEARS));
+    move.mars.restore();
+    move.sea.run(200_000);
+    assertThat(move.mars.shows("earth.", move.earth.zone("earth.").head())).isTrue();
+    assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.MISS);
+
+    move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
+    move.sea.run(200_000);
+    assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.OK);
+    assertThat(move.mars.alarms()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("restored-partial-of-a-moved-zone")
+  void norDoesARestoredPartialReplica() {
+    Move move = new Move(THROUGH_HUB, 4, 4);
+    move.take(List.of(Step.EARTH_HEARS));
+    move.vesta.restore();
+    move.vesta.replica.entry(move.vestasNames::restored);
+    move.sea.run(200_000);
+    assertThat(move.answer(move.vesta).status())
+        .as("restored-partial-of-a-moved-zone")
+        .isEqualTo(Answer.Status.MISS);
   }
 
   /** A node that restarted between the two entries would otherwise differ from the others. */
@@ -274,6 +305,7 @@ class MoveTest {
     final Island hub;
     final Island mars;
     final Island vesta;
+    final Partials vestasNames;
     private final Map<Island, Updater> updaters = new HashMap<>();
     private final Map<Island, Integer> shown = new HashMap<>();
     private final Tickets tickets;
@@ -300,9 +332,9 @@ class MoveTest {
             new Updater(
                 state.add(new UpdateSubject(state, origin.ledger, _ -> false)), origin.replica));
       }
+      vestasNames = vesta.addPartials();
       tickets =
-          vesta.replica.state.add(
-              new Tickets(vesta.replica.state, vesta.ledger, vesta.addPartials()));
+          vesta.replica.state.add(new Tickets(vesta.replica.state, vesta.ledger, vestasNames));
       tickets.found(new byte[32], 10);
       desk = desk(tickets, vesta.replica, vesta.replica.state.loop());
       earth.add(FARM, 3);
