@@ -10,6 +10,14 @@
 
 **What no evidence reaches.** If that file is lost too, the machines hold the same bytes as at a first founding in a blackout. Holding the zones back would then stop every new island until it has a link, and a lone island for ever.
 
+`form` has the config, the keys, the federation's file, the zone files and the time. All of them can be equal at a first and a second founding, so no rule over them can act in one and not the other. Acting in both fails too:
+
+| remedy | why not |
+|---|---|
+| always leap, or take the serial from the clock | A new island must serve its files' serials, and a signed zone cannot leap. The earlier life may have got past any leap, and its updates would still be lost. |
+| refuse old keys | They are made before a first founding too, perhaps long before, and say nothing of whether they were used. |
+| ask the operator whether the island is new | `--rebuilt` asks that already, and this bug is its wrong answer. |
+
 **Test of what is open.** `simulation.KnownBugsTest.anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour` and `anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour`.
 
 ## What the independent checks tried
