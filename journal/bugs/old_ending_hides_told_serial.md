@@ -8,4 +8,4 @@ Script: `old_ending_hides_told_serial`. Found by the independent check of the to
 
 **To try.** Add the leaps that the ending owed in the backup. That misjudges very old neighbours instead.
 
-**Related, with no script.** The margin is added even to a file far past the told serial. Told 500000000, a file at 2600000000 showed 2699999999, and Mars barred it.
+**Related, and fixed.** The margin was added even to a file far past the told serial. Told 500000000, a file at 2600000000 showed 2699999999, and Mars barred it. From format 4, if file and leap together go half way round, the zone begins at the further of the two (`EarlierLifeTest.aFileFarPastAToldSerialDoesNotLeapRoundTheCircle`).

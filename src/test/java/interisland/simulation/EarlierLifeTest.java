@@ -458,6 +458,17 @@ class EarlierLifeTest {
   }
 
   @Test
+  void aFileFarPastAToldSerialDoesNotLeapRoundTheCircle() {
+    start(Neighbour.WHOLE);
+    Path backup = backUp();
+    add(SHOP, 500_000_000);
+    world.run(20_000);
+    restore(backup);
+    add(SHOP, (int) 2_600_000_000L);
+    assertThat(serialOf(SHOP)).isEqualTo((int) 2_600_000_000L);
+  }
+
+  @Test
   void aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
@@ -689,7 +700,7 @@ class EarlierLifeTest {
   private static Zone zone(Name apex, int serial) {
     return ZoneFiles.parse(
         "$ORIGIN %s\n$TTL 60\n@ SOA ns root %d 60 60 60 60\n@ NS ns.test.\nwww A 10.0.0.1\n"
-            .formatted(apex, serial),
+            .formatted(apex, Integer.toUnsignedLong(serial)),
         "zone");
   }
 

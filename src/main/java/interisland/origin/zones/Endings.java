@@ -45,10 +45,15 @@ public final class Endings {
       int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
 
   /** What {@link Endings#firstSerial} reads of the state. */
-  record Numbering(OptionalInt last, int leap) {
+  record Numbering(OptionalInt last, int leap, int format) {
     int firstSerial(int proposed) {
       int shown = last.orElse(proposed - 1);
-      return (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+      int first = (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+      if (format < 4 || last.isEmpty() || Serials.isNewer(first, shown)) {
+        return first;
+      }
+      // The proposal and the leap together would go half way round the circle.
+      return shown + Math.max(proposed - shown, leap + 1);
     }
   }
 
@@ -100,7 +105,8 @@ public final class Endings {
     OptionalInt last = lastSerial(apex);
     // Half the range or more would lead back past a serial that is known to have been shown.
     boolean inFull = replica.format() > 3 && (owed < Integer.MAX_VALUE || last.isEmpty());
-    return new Numbering(last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)));
+    return new Numbering(
+        last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)), replica.format());
   }
 
   /** Refuses if no serial is newer than all that the apex may have shown (RFC 1982). */
