@@ -1,9 +1,14 @@
 # A name with a short TTL stays expired after an outage
 
-Script: `short_ttl_stays_expired_after_outage`. Found by the independent check of the resolver's fixes. Version 0.3.0 has it too. **Open; no fix was tried.**
+Script: `short_ttl_stays_expired_after_outage`. Found by the independent check of the resolver's fixes. Version 0.3.0 has it too.
 
 **How it shows.** Behind Unbound with `serve-expired`, a name whose TTL is below `--min-ttl` keeps its old address after its servers are back. It goes stale at the bound.
 
 **Cause.** Retries back off to the least TTL. Each makes Unbound refresh the name, which has expired again by the next.
 
-**To try.** Look once more about a second after every expired answer.
+**Fix.** While any part of a name comes expired, its pauses start over at a second each time that they reach the least TTL (`Fetcher.retryExpired`).
+One more look after a second would miss a refresh that takes longer than that.
+
+**Test.** `OutsideTest.aShortTtlRecoversBehindAResolverThatRefreshesAfterItAnswers`, with a quick refresh, a slow one, and one expired type among sound ones.
+
+**Cost.** With the default of 300 s, such a name is looked up ten times in 811 s, where it was under three. A TTL that is shorter than the time which its refresh takes can still fall between two looks.

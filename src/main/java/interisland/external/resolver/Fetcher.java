@@ -30,7 +30,6 @@ final class Fetcher {
   /** After this many failures in a row, a new name is taken without the types that keep failing. */
   private static final int PATIENCE = 3;
 
-  private static final String EXPIRED = "it has only an expired answer";
   private static final int FAILURES_AN_ALARM = 5;
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
   private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
@@ -193,7 +192,12 @@ final class Fetcher {
               }
               return OverrideFilter.repeatsOverride(replica, zone.apex, name, finding.verdict())
                   ? look.fail("it repeats this island's override")
-                  : look.take(finding, failures);
+                  : look.take(finding, failures)
+                      .thenApply(
+                          next ->
+                              next.failed() && finding.hasExpiredPart()
+                                  ? retryExpired(failures)
+                                  : next);
             },
             replica.loop())
         .thenCompose(next -> next);
@@ -221,7 +225,7 @@ final class Fetcher {
       if (held == null) {
         // It may be refreshing. And only a time of its own can show that the name is old.
         if (finding.stale() && (failures == 0 || !outside.areOwnTimesRead())) {
-          return fail(EXPIRED);
+          return fail(Inquiry.EXPIRED);
         }
         return finding.failures().isEmpty() || failures >= PATIENCE
             ? takeFirst(finding)
@@ -229,7 +233,9 @@ final class Fetcher {
       }
       if (finding.stale()) {
         // Many resolvers give an expired answer while they refresh, so only a second is trouble.
-        return entry.isSound() ? store(Renewal.unchanged(name, held), retry()) : fail(EXPIRED);
+        return entry.isSound()
+            ? store(Renewal.unchanged(name, held), retry())
+            : fail(Inquiry.EXPIRED);
       }
       Renewal renewal = Renewal.of(name, held, finding);
       if (renewal.unconfirmed().isEmpty()) {
@@ -355,6 +361,16 @@ final class Fetcher {
 
   private Agenda.Next retry() {
     return new Agenda.Next(1000L * way.minTtlS(), true);
+  }
+
+  /**
+   * A resolver that gives an expired answer refreshes it afterwards, and a short TTL would run out
+   * again in every long pause. So the pauses start over each time that they reach the longest.
+   */
+  private Agenda.Next retryExpired(int failures) {
+    int pauses = 1 + Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, way.minTtlS() - 1L));
+    long pauseMs = Agenda.FIRST_RETRY_MS << (failures % pauses);
+    return new Agenda.Next(Math.min(pauseMs, retry().delayMs()), true);
   }
 
   private OutsideCommand led(OutsideCommand command) {

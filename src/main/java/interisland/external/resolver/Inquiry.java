@@ -40,6 +40,8 @@ record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean hel
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
+  static final String EXPIRED = "it has only an expired answer";
+
   private static final int RECORD_OVERHEAD_BYTES = 8;
 
   /**
@@ -55,7 +57,11 @@ record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean hel
       long ttlS,
       SortedMap<Integer, String> failures,
       boolean denied,
-      boolean stale) {}
+      boolean stale) {
+    boolean hasExpiredPart() {
+      return stale || failures.containsValue(EXPIRED);
+    }
+  }
 
   /** One reply. */
   private record Part(boolean absent, List<Rr> records, long ttlS, boolean stale) {
@@ -106,7 +112,7 @@ record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean hel
       if (part.isAlias()) {
         failures.put(type, "its replies about the name disagree");
       } else if (held && part.stale && type != Type.A) {
-        failures.put(type, "it has only an expired answer");
+        failures.put(type, EXPIRED);
       } else if (bytes + size > MAX_VERDICT_BYTES) {
         failures.put(type, "the name has over " + (MAX_VERDICT_BYTES >> 10) + " KiB of records");
       } else {

@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
@@ -528,6 +529,34 @@ class OutsideTest {
     dialer.script = request -> List.of(resolve(request));
     world.scheduler.runFor(65_000);
     assertThat(mars.lookUp("www.earth.").stale()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A, 100", "A, 2500", "MX, 100"})
+  void aShortTtlRecoversBehindAResolverThatRefreshesAfterItAnswers(String type, long refreshMs) {
+    fetch(mars, "www.earth.");
+    long[] refreshedAt = {0};
+    long returnsAt = world.clock.now() + 400_000;
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          long now = world.clock.now();
+          if (request.getQuestion().getType() != Type.value(type)
+              || (now >= refreshedAt[0] && now < refreshedAt[0] + 5000)) {
+            return List.of(reply);
+          }
+          if (now >= returnsAt && now >= refreshedAt[0]) {
+            refreshedAt[0] = now + refreshMs;
+          }
+          var expired = new ExtendedErrorCodeOption(ExtendedErrorCodeOption.STALE_ANSWER);
+          reply.addRecord(new OPTRecord(1232, 0, 0, 0, expired), Section.ADDITIONAL);
+          return List.of(reply);
+        };
+    publish("www.earth. 5 IN A 10.9.9.9", "www.earth. 5 IN MX 9 mail.test.");
+    world.scheduler.runFor(400_000 + 200_000);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+    assertThat(answer("www.earth.", Type.MX).records())
+        .containsExactly(RecordText.parse("www.earth. 60 IN MX 9 mail.test."));
   }
 
   @Test
