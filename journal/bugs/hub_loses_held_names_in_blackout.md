@@ -10,10 +10,8 @@ Script: `hub_loses_held_names_in_blackout`. Found by the independent record of m
 
 **Test.** `WholeForOthersTest.itsNamesAreAnsweredThroughABlackoutAndThenFollowAgain`.
 
-**Cost.** One command copies all of a zone's held names, and they cross the link twice.
-
 **Cost.** One command copies all of a zone's held names, and they cross the link twice. The zone's misses and changes wait for both crossings.
 
-**Afterwards.** The fix caused `second_unsubscribe_raises_false_fork`, and leaves `moved_alias_misses_once_zone_is_partial` open.
+**Afterwards.** The fix caused `second_unsubscribe_raises_false_fork`, and left `moved_alias_misses_once_zone_is_partial`.
 
 **Measured by that check, once each.** `unsubscribe` with 300,000 held names takes 3.0 s, where it took 0.04. A new miss behind 40,000 of them, at 200 kbit/s, takes 77 s, where it took 36.

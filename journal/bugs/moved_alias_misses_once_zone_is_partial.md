@@ -1,9 +1,16 @@
 # An alias that moved while its zone was whole misses once the zone is partial
 
-Open. Script: `checks/known/moved_alias_misses_once_zone_is_partial.py`. Found by the independent check of the hubs' fixes.
+Script: `moved_alias_misses_once_zone_is_partial`. Found by the independent check of the hubs' fixes.
 
 **How it shows.** A held alias is pointed elsewhere while its zone is whole. The zone turns partial in a blackout, and the alias misses until the link is back. No answer is wrong. Before the fix of `hub_loses_held_names_in_blackout`, every name missed.
 
 **Cause.** `Replicas.shrink` keeps only the names that are listed as held, and the new target was never listed.
 
-**Why it is open.** It was found too late for a fix to be checked, and none was tried. `shrink` could follow each kept CNAME or DNAME within the zone, as `ReplyWriter.tell` does, and keep and list the targets.
+**Fix.** From format 4, `KeptNames` follows each held CNAME or DNAME through the zone, for as many links as an origin sends along. The targets are kept and listed as held, so the origin is asked for them too.
+
+**Test.** `KeptAliasesTest`, with a chain, a loop, a restart and a later change of the target.
+
+**Cost.** Each held name is read twice in that command. The targets count as just used.
+
+**Open: `moved-alias-into-another-zone`.** A new target in another zone that also turns partial still misses until the link is back. Zones turn partial one at a time, and nothing lists the aliases that lead into one.
+Reading every held name for each zone would stall an `unsubscribe` of many zones, so that was not built. `KeptAliasesTest.aTargetInAnotherZoneIsKept` is expected to fail.

@@ -130,11 +130,17 @@ public final class Partials implements StateModule<PartialCommand> {
           @Override
           public List<Name> namesToKeep(String origin, Name apex) {
             // An older origin cannot say whether they are of its history.
-            return post.format(origin) > 2 ? holdings.namesIn(apex) : List.of();
+            return post.format(origin) > 2
+                ? KeptNames.of(replica.zones().snapshot(), apex, holdings.namesIn(apex))
+                : List.of();
           }
 
           @Override
           public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
+            verdicts.keySet().stream()
+                .map(name -> new HeldName(apex, name))
+                .filter(held -> holdings.get(held) == null)
+                .forEach(held -> holdings.put(held, origin, replica.elapsed()));
             asking.namesKept(origin, apex, verdicts);
           }
 

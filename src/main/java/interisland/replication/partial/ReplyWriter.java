@@ -42,7 +42,7 @@ final class ReplyWriter {
   private static final int MAX_VERDICT_BYTES = 512 << 10;
 
   private static final int BULKY_BYTES = 32 << 10;
-  private static final int MAX_ALIAS_DEPTH = 16;
+  static final int MAX_ALIAS_DEPTH = 16;
   private static final int WORK_A_COMPARISON = 10;
   private static final int SEAL_BYTES = 128;
   private static final byte[] NOTHING = State.NOTHING;
@@ -447,7 +447,8 @@ final class ReplyWriter {
     bytes += name.length();
   }
 
-  private static @Nullable Name target(Name name, Verdict verdict) {
+  /** Where an alias leads, if the name is one. */
+  static @Nullable Name target(Name name, Verdict verdict) {
     for (Rr record : verdict.records()) {
       if (verdict.kind() == Verdict.Kind.EXISTS && record.type() == Type.CNAME) {
         return Name.fromWire(record.data());
