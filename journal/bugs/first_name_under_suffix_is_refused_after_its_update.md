@@ -8,6 +8,6 @@ Script: `first_name_under_suffix_is_refused_after_its_update`. Found by the inde
 
 **Fix.** That fix was undone, which ends the denial. No release had it.
 
-**Still open.** The new name is refused for as long as the suffix remains. That is the older bug, and its test stands for this script.
+**Afterwards.** The second fix of the older bug shows the new name at once.
 
 **An independent check reports:** "I reran the finder's script, and the suffix was denied after none of four deletions, while all four new names were still not shown."

@@ -1,6 +1,6 @@
 # Names that were merged into a root or arpa zone are refused while their suffix remains
 
-Known bug `merged-into-a-catch-all`. Found while mending `second_suffix_is_denied_by_resolver`. **Open.**
+Known bug `merged-into-a-catch-all`. Found while mending `second_suffix_is_denied_by_resolver`. **Open at an island that holds the zone name by name.**
 
 **How it shows.** Earth has the suffixes `.` and `earth.`, and a root zone from a file with a name under `earth.`. That name is refused, as it is in 0.3.
 
@@ -12,8 +12,14 @@ At first such an island denied `earth.` itself, as the origin answers a suffix f
 The independent check of the fixes to moves and secondaries then found two false denials of `earth.` above a living zone, [one lasting](root_zone_denies_suffix_at_partial_replica.md) and [one brief](first_name_under_suffix_is_refused_after_its_update.md).
 A resolver caches such a denial for all names below it, which is worse than the refusal.
 
-**Not tried.** The lookup could decide, from the snapshot that it answers from. The claim could let through only the names that the zone above has records for, as an awaited claim does. An island with a partial replica would have to ask to learn that.
+**Fix.** The claim stays. From format 4, a lookup that finds no zone asks `MergedNames`, which gives the same island's zone above if that is whole here and has records at the very name.
+It decides from the snapshot that it answers from, so an update shows at once. It turns only a refusal into an answer, and never into NXDOMAIN or a miss. Requests and replies are unchanged.
 
-**Test.** `ZoneAboveTest.aSuffixDoesNotHideTheNamesThatARootZoneHas`, which is expected to fail. `aSuffixIsNotDeniedAtAnIslandThatFetchesTheRootZonesNames` remains from the attempt.
+**Test.** `ZoneAboveTest.aSuffixDoesNotHideTheNamesThatARootZoneHas`, at the origin and at a whole replica, and `aMergedNameComesAndGoesWithItsUpdateAndIsNeverDenied`.
 
-**An independent check reports:** "added and deleted a root zone's only name under a second suffix, with whole and partial replicas, which gave a lasting NXDOMAIN at the partial one and a second of wrong answers at the origin (two finds)."
+**Cost.** A name that is refused under a suffix takes a few more steps. Wildcards and delegations of the zone above do not reach under the suffix.
+
+**What is open.** An island with a partial replica still refuses these names. It would have to ask for every name under the suffix that is in no zone, and the origin would have to tell a name's end as a refusal, which is where the first fix failed.
+`ZoneAboveTest.aSuffixDoesNotHideThemAtAnIslandThatFetchesTheRootZonesNames` is expected to fail.
+
+**An independent check reports of the first fix:** "added and deleted a root zone's only name under a second suffix, with whole and partial replicas, which gave a lasting NXDOMAIN at the partial one and a second of wrong answers at the origin (two finds)."

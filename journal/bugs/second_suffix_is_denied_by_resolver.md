@@ -10,7 +10,7 @@ Script: `second_suffix_is_denied_by_resolver`. Found by the independent check of
 
 **Test.** `ZoneAboveTest.aSuffixStillBarsTheRootZone`. Without the fix it gets NXDOMAIN.
 
-**Cost.** A zone that is merged into a whole root or `arpa.` zone is refused until its suffix is given up. That is [open](merged-into-a-catch-all.md).
+**Cost.** A zone that is merged into a whole root or `arpa.` zone [was refused](merged-into-a-catch-all.md) until its suffix was given up, and at a partial replica still is.
 
 ## What the independent checks tried
 

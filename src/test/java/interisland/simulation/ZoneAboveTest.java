@@ -159,14 +159,48 @@ class ZoneAboveTest {
   }
 
   @Test
-  @KnownBug("merged-into-a-catch-all")
   void aSuffixDoesNotHideTheNamesThatARootZoneHas() {
+    startWithMergedRoot(".", "*.earth.");
+    for (String island : List.of("earth", "mars")) {
+      assertThat(lookUp(island, WWW, Type.A).records()).containsExactly(ADDRESS);
+      assertThat(lookUp(island, WWW, Type.MX).status()).isEqualTo(Status.NODATA);
+      assertThat(List.of(EARTH, CHILD, Name.of("absent.earth.")))
+          .allMatch(name -> lookUp(island, name, Type.A).status() == Status.REFUSED);
+    }
+  }
+
+  @Test
+  void aMergedNameComesAndGoesWithItsUpdateAndIsNeverDenied() {
+    startWithMergedRoot();
+    update(new Transaction(Name.ROOT, List.of(ADDRESS), List.of()));
+    assertThat(List.of(EARTH, WWW))
+        .allMatch(name -> lookUp("earth", name, Type.A).status() == Status.REFUSED);
+    update(new Transaction(Name.ROOT, List.of(), List.of(ADDRESS)));
+    assertThat(lookUp("earth", WWW, Type.A).records()).containsExactly(ADDRESS);
+  }
+
+  @Test
+  void aRootZoneDoesNotAnswerUnderAnotherIslandsSuffix() {
+    start(
+        island("earth", List.of(Name.ROOT), List.of(zone(Name.ROOT, ADDRESS + "\n"))),
+        island("mars", List.of(EARTH), List.of(), "."));
+    assertThat(lookUp("mars", WWW, Type.A).status()).isEqualTo(Status.REFUSED);
+  }
+
+  @Test
+  @KnownBug("merged-into-a-catch-all")
+  void aSuffixDoesNotHideThemAtAnIslandThatFetchesTheRootZonesNames() {
+    startWithMergedRoot();
+    var _ = fetch("mars", Name.of("absent."), Type.A);
+    assertThat(lookUp("mars", WWW, Type.A).status())
+        .as("merged-into-a-catch-all")
+        .isIn(Status.MISS, Status.OK);
+  }
+
+  private void startWithMergedRoot(String... wholeAtMars) {
     start(
         island("earth", List.of(Name.ROOT, EARTH), List.of(zone(Name.ROOT, ADDRESS + "\n"))),
-        island("mars", List.of(Name.of("mars.")), List.of()));
-    assertThat(lookUp("earth", WWW, Type.A).records())
-        .as("merged-into-a-catch-all")
-        .containsExactly(ADDRESS);
+        island("mars", List.of(Name.of("mars.")), List.of(), wholeAtMars));
   }
 
   @Test
@@ -209,7 +243,10 @@ class ZoneAboveTest {
   }
 
   private void update(List<Rr> adds) {
-    var transaction = new Transaction(EARTH, List.of(), adds);
+    update(new Transaction(EARTH, List.of(), adds));
+  }
+
+  private void update(Transaction transaction) {
     assertThat(world.await(gateway("earth").updater().apply(List.of(transaction))).count()).isOne();
   }
 

@@ -301,6 +301,9 @@ final class Walk {
     if (local != null) {
       return local;
     }
+    if (zone == null && seeksParents(zones)) {
+      zone = MergedNames.zoneOf(zones, link);
+    }
     if (type != Type.DS
         || link.length == 1
         || !(zone == null
