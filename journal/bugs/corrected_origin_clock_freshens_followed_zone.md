@@ -1,9 +1,20 @@
 # A fast clock that is set right makes a followed zone look fresh
 
-Script: `corrected_origin_clock_freshens_followed_zone`. Found by the independent check of [the fix for a fast clock](fast_origin_clock_freshens_followed_zone.md). Version 0.3.0 has it too. **Open; no fix was tried.**
+Script: `corrected_origin_clock_freshens_followed_zone`. Found by the independent check of [the fix for a fast clock](fast_origin_clock_freshens_followed_zone.md). Version 0.3.0 has it too.
 
 **How it shows.** The origin's clock is set right while its primary is still dead. Each miss then makes the zone fresh at a partial replica, while the origin says that it is stale.
 
 **Cause.** The last confirmation lies in the future, and `ReplyReader.seal` caps it at the reply's arrival.
 
-**To try.** Keep the known time if a seal's confirmation is later than its reply.
+The origin itself would have called the zone fresh when that time came. A resolver's zone had the same mistake: its oldest confirmation was capped at the present, so it stayed fresh with a dead resolver.
+
+**Fix.** A confirmation that is over 30 s in the future is dated at least twice the bound ago (`ZoneInfo.credibleAt`). From format 4 the origin states that time in its seals, and stores it at the primary's next failed check, from where it reaches whole replicas.
+A resolver's names are dated likewise, and looked at again at once. The fix is at the origin, since a rule at the receiver would hold only until the false time came.
+
+**Test.** `FastOriginTest.aMissDoesNotFreshenItOnceTheClockIsSetRight`, `FollowingTest.aConfirmationUnderAFastClockIsNotFreshWhenItsTimeComes` and `OutsideTest.onlyTheResolverFreshensAZoneOnceAFastClockIsSetRight`.
+
+**Cost.** The stated age is made up. After a clock is set back, a zone with a sound source can be marked stale until its next confirmation arrives.
+
+**Open: `copy-after-a-corrected-clock`.** The origin's list keeps the future time until the primary is next checked, which a restart does at once. A whole copy that is taken before then looks fresh meanwhile.
+`FastOriginTest.norDoesACopyBeforeThePrimaryIsNextChecked` is expected to fail. An origin of 0.3 states the future time throughout.
+If the primary has been dead for longer than the clock was ahead, nothing lies in the future, and the age is too low by the clock's error.

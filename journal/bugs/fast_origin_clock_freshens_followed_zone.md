@@ -14,4 +14,4 @@ Script: `fast_origin_clock_freshens_followed_zone`. Found by the independent che
 
 **Left.** By reading, the time that a resolver's failing name carries in its own records (`ChainStep.readOwnAge`) is still by the origin's clock. No script shows that yet.
 
-**An independent check reports:** "I ran an origin an hour fast with a dead primary, whole and partial replicas, a restart and 0.3.0 on either side; new replicas stay stale while the clock is fast, but once it is set right each miss makes a partial replica fresh again."
+**An independent check reports:** "I ran an origin an hour fast with a dead primary, whole and partial replicas, a restart and 0.3.0 on either side; new replicas stay stale while the clock is fast, but once it is set right each miss makes a partial replica fresh again." That is [a bug of its own](corrected_origin_clock_freshens_followed_zone.md).

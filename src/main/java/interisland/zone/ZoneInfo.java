@@ -1,5 +1,7 @@
 package interisland.zone;
 
+import interisland.base.time.AgreedTime;
+
 /**
  * How an island holds a zone.
  *
@@ -35,6 +37,17 @@ public record ZoneInfo(
 
   public boolean isStaleAt(long ageMs) {
     return ageMs > staleAfterMs;
+  }
+
+  /**
+   * The confirmation's time, unless a clock that has since been set back put it in the future. The
+   * true age is then unknown, so it is dated well past the bound.
+   */
+  public long credibleAt(long now) {
+    long aheadMs = confirmedAt - now;
+    return aheadMs > AgreedTime.TOLERANCE_MS
+        ? Math.max(0, now - Math.max(aheadMs, 2 * Math.min(staleAfterMs, now)))
+        : confirmedAt;
   }
 
   /** Whether every lookup must miss. */

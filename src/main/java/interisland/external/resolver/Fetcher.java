@@ -2,6 +2,7 @@ package interisland.external.resolver;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.time.AgreedTime;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
@@ -95,6 +96,7 @@ final class Fetcher {
   }
 
   void run() {
+    mendDates();
     fetching.run();
     refreshing.run();
     retrying.run();
@@ -119,6 +121,19 @@ final class Fetcher {
     fetching.close();
     refreshing.close();
     retrying.close();
+  }
+
+  /** What was confirmed by a clock that has since been set back is old until it is seen again. */
+  private void mendDates() {
+    long now = replica.clock().now();
+    for (Name name : confirmations.after(now + AgreedTime.TOLERANCE_MS)) {
+      long stated = requireNonNull(confirmations.get(name));
+      confirmations.put(name, zone.zone().info().withConfirmedAt(stated).credibleAt(now));
+      Entry entry = zone.entry(name);
+      if (entry != null && entry.isSound()) {
+        refreshing.add(name, now);
+      }
+    }
   }
 
   private @Nullable OutsideCommand nextReport() {

@@ -2,6 +2,7 @@ package interisland.external.resolver;
 
 import interisland.dns.Name;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,6 +32,17 @@ final class NameTimes {
     if (old != null) {
       counts.computeIfPresent(old, (_, count) -> count == 1 ? null : count - 1);
     }
+  }
+
+  /** The names whose time is later than this. */
+  List<Name> after(long time) {
+    return counts.higherKey(time) == null
+        ? List.of()
+        : times.entrySet().stream()
+            .filter(each -> each.getValue() > time)
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
   }
 
   /** The earliest, or the limit if that is earlier. */

@@ -247,6 +247,22 @@ final class FollowedZones {
     setInfo(source, at, false);
   }
 
+  /** Whether a clock that has since been set back dated the zone's confirmation. */
+  boolean isMisdated(Name apex, long now) {
+    Zone zone = get(apex);
+    return replica.format() > 3
+        && zone != null
+        && zone.info().credibleAt(now) != zone.info().confirmedAt();
+  }
+
+  /** Such a zone would otherwise turn fresh when that time comes. */
+  void mendDate(Name apex) {
+    if (isMisdated(apex, replica.time())) {
+      ZoneInfo info = requireNonNull(get(apex)).info();
+      setInfo(apex, info.withConfirmedAt(info.credibleAt(replica.time())));
+    }
+  }
+
   void takeAnySerial(Name apex) {
     unchecked.put(apex, true);
     rewound.put(apex, true);

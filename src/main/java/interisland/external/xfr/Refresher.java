@@ -284,7 +284,8 @@ public final class Refresher implements Notifications {
       // The next leader must hear that the primary went back. A retry reports this failure.
       return;
     }
-    if (!trouble.equals(standing(source).trouble())) {
+    if (!trouble.equals(standing(source).trouble())
+        || (!source.catalog() && upstream.zones.isMisdated(source.apex(), replica.clock().now()))) {
       unreported.put(source.apex(), new Failed(source.apex(), trouble, at));
     }
   }

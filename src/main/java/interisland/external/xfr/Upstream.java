@@ -458,6 +458,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     if (source != null
         && lastConfirmed(standing(source, replica.zones().snapshot())) <= failed.at()) {
       troubles.set(source, failed.trouble());
+      if (!source.catalog()) {
+        zones.mendDate(failed.apex());
+      }
       if (replica.format() > 3 && isBehind(failed.trouble())) {
         doubted.put(failed.apex(), true);
       }

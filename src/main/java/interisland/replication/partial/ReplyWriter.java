@@ -514,7 +514,8 @@ final class ReplyWriter {
       return new ReplySection.Gone();
     }
     served.staleAfterMs = zone.info().staleAfterMs();
-    served.confirmedAt = zone.info().confirmedAt();
+    served.confirmedAt =
+        replica.format() > 3 ? zone.info().credibleAt(replica.time()) : zone.info().confirmedAt();
     return zone.soa() == null || subscriptions.isHeldBack(zone)
         ? null
         : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0, format));

@@ -140,14 +140,15 @@ final class Sweep {
       next = rest == null ? null : rest.write(new ByteWriter().raw(end)).toBytes();
     }
     ByteWriter section = new ByteWriter();
-    new ReplySection(apex, false, items, next == null ? seal(version, format) : null)
+    new ReplySection(apex, false, items, next == null ? seal(replica, version, format) : null)
         .write(section);
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
   }
 
   /** The version is as old as the sweep, and no heartbeat vouches for it. */
-  private ReplySection.Seal seal(Zone zone, int format) {
-    long confirmedAt = zone.info().confirmedAt();
+  private ReplySection.Seal seal(Replica replica, Zone zone, int format) {
+    long confirmedAt =
+        replica.format() > 3 ? zone.info().credibleAt(beganAt) : zone.info().confirmedAt();
     return ReplySection.Seal.of(
         zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false, format);
   }

@@ -559,6 +559,20 @@ class OutsideTest {
         .containsExactly(RecordText.parse("www.earth. 60 IN MX 9 mail.test."));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void onlyTheResolverFreshensAZoneOnceAFastClockIsSetRight(boolean dead) {
+    world.skippedMs = DAY_MS;
+    fetch(earth, "slow.earth.");
+    if (dead) {
+      dialer.script = _ -> List.of();
+      world.scheduler.runFor(2 * BOUND_MS);
+    }
+    world.skippedMs = 0;
+    world.scheduler.runFor(10_000);
+    assertThat(earth.lookUp("slow.earth.").stale()).isEqualTo(dead);
+  }
+
   @Test
   void anAliasExistsThoughItsTargetDoesNot() {
     publish("alias.earth. 5 IN CNAME gone.earth.");

@@ -66,6 +66,20 @@ class FollowingTest {
   }
 
   @Test
+  void aConfirmationUnderAFastClockIsNotFreshWhenItsTimeComes() {
+    long errorMs = 3 * Rig.BOUND_MS;
+    rig.skippedMs = errorMs;
+    begin(1, A);
+    rig.dialer.script = _ -> List.of();
+    rig.scheduler.runFor(Rig.BOUND_MS / 2);
+    rig.skippedMs = 0;
+    rig.scheduler.runFor(Rig.BOUND_MS / 2);
+
+    rig.skippedMs = errorMs - Rig.BOUND_MS;
+    assertThat(rig.ageMs()).isGreaterThan(errorMs);
+  }
+
+  @Test
   void zeroIsAnOrdinarySerialAcrossARestart(@TempDir Path folder) {
     begin(0);
     rig.replica.restart(folder);

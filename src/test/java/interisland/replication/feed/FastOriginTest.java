@@ -2,10 +2,12 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.ZoneInfo;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
@@ -14,11 +16,10 @@ import org.xbill.DNS.Type;
 class FastOriginTest {
   private static final long SILENT_MS = 600_000;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aFollowedZoneIsAsOldAsAtItsOrigin(boolean whole) {
-    Archipelago sea = new Archipelago("earth-mars");
-    Island earth = sea.found("earth");
+  private final Archipelago sea = new Archipelago("earth-mars");
+  private final Island earth = sea.found("earth");
+
+  FastOriginTest() {
     var _ = earth.addPartials();
     earth.clockErrorMs = 3_600_000;
     long confirmedAt = sea.now() + earth.clockErrorMs - SILENT_MS;
@@ -28,6 +29,28 @@ class FastOriginTest {
             earth.ledger.create(
                 Archipelago.zone("shop.earth.", 3, 1), info, earth.replica.state.epoch()));
     sea.run(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFollowedZoneIsAsOldAsAtItsOrigin(boolean whole) {
+    assertThat(ageAtANewReplica(whole)).isBetween(SILENT_MS, SILENT_MS + 90_000);
+  }
+
+  @Test
+  void aMissDoesNotFreshenItOnceTheClockIsSetRight() {
+    earth.clockErrorMs = 0;
+    assertThat(ageAtANewReplica(false)).isGreaterThan(SILENT_MS);
+  }
+
+  @Test
+  @KnownBug("copy-after-a-corrected-clock")
+  void norDoesACopyBeforeThePrimaryIsNextChecked() {
+    earth.clockErrorMs = 0;
+    assertThat(ageAtANewReplica(true)).as("copy-after-a-corrected-clock").isGreaterThan(SILENT_MS);
+  }
+
+  private long ageAtANewReplica(boolean whole) {
     Island mars = whole ? sea.found("mars", "shop.earth.") : sea.found("mars");
     Partials partials = mars.addPartials();
     if (!whole) {
@@ -36,6 +59,6 @@ class FastOriginTest {
     sea.run(70_000);
 
     assertThat(mars.zone("shop.earth.").soa()).isNotNull();
-    assertThat(mars.ageMs("shop.earth.")).isBetween(SILENT_MS, SILENT_MS + 90_000);
+    return mars.ageMs("shop.earth.");
   }
 }
