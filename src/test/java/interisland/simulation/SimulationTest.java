@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import interisland.KnownBug;
 import interisland.base.store.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,18 +45,6 @@ class SimulationTest {
       assertThat(exiled.answers.stale).as("stale answers in seed %d", seed).isPositive();
       assertThat(exiled.timed).as("timed local answers in seed %d", seed).isPositive();
     }
-  }
-
-  /** A seed's story changes with the code, so this may need another seed before it is mended. */
-  @Test
-  @KnownBug("K103")
-  void aZoneThatMovesMoreThanOnceLeavesNoFalseAlarm() {
-    List<String> failures = new ArrayList<>();
-    for (int seed : new int[] {180, 277}) {
-      new Campaign().run(seed, 1, 1, failures::add);
-    }
-    assertThat(failures).allMatch(failure -> failure.contains("foreign-zone"));
-    assertThat(failures).as("K103").isEmpty();
   }
 
   @Test

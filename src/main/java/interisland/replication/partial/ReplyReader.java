@@ -272,9 +272,11 @@ final class ReplyReader {
       }
     }
     // An island that has answered us before may only be telling of a zone that it used to have.
-    // So may one that has kept a zone below, since a reply for its apex speaks of both.
+    // So may one that has kept a zone below, since a reply for its apex speaks of both. A section
+    // with no records goes to any island that has asked, or has held the zone whole.
     if (denied
         || (origin.backlog.answered() == 0
+            && section.items().stream().anyMatch(item -> item.verdict() != null)
             && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
       replica
           .alarms()

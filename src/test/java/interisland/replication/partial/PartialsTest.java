@@ -287,6 +287,18 @@ class PartialsTest {
     assertThat(mars.replica.state.alarms().active()).hasSize(1);
   }
 
+  /** An old origin sends one to an island that asked it only for what it has yet to answer. */
+  @Test
+  void aSectionWithNoRecordsOfAZoneThatHasMovedRaisesNoAlarm() {
+    var dropped = new ReplySection.Item(Name.of("www.earth"), null, false);
+    var section = new ReplySection(Name.of("earth."), true, List.of(dropped), null);
+    byte[] message = new Reply(1, 0, false, List.of(section), List.of(), 1, 0, null).toBytes();
+    mars.post.receive(
+        new MemoryTransport.StreamMessage("luna", "mars", Transport.Channel.REPLY, message));
+    assertThat(mars.records("www.earth")).containsExactly(WWW);
+    assertThat(mars.replica.state.alarms().active()).isEmpty();
+  }
+
   @Test
   void aDamagedMessageIsReadOrCalledMalformed() {
     Random random = new Random(1);
