@@ -73,6 +73,14 @@ class Forger:
         shown = {"zone": ON_DEMAND, "serial": serial_of(self.zones[ON_DEMAND].last_step + 1)}
         self.take("copy", lambda call: call["node"] == "earth-1" and "final" in call).update(shown)
 
+    def stand_still_under_kills(self) -> None:
+        """The same for four minutes, while one gateway of Tharsis is killed again and again."""
+        self.stand_still()
+        self.record.events["stop"] = [{"at": self.end + 240}]
+        start = self.real.length
+        end = self.end + 240 - self.record.start["at"]
+        self.faults.append(Fault(start, end, "kill", [NODE], recovered=end))
+
     def lose_custody(self) -> None:
         self.record.events["custody"] = [{"before": 2, "after": 1}]
 
@@ -137,6 +145,7 @@ FORGERIES: list[tuple[str, Callable[[Forger], object]]] = [
     ("P4 a node did not catch up", lambda f: f.last_status()["zones"][0].update(serial=-1)),
     ("P4 a partial replica lacks names", lambda f: f.take("compared", bool).update(left=["a"])),
     ("P4 a partial replica stood still", Forger.stand_still),
+    ("P4 a partial replica stood still", Forger.stand_still_under_kills),
     ("P4 an upgraded relay lacks its parcels", Forger.lose_custody),
     ("P5 a reply came from another address", Forger.stray),
     ("P6 a ticket is lost", lambda f: f.pending()["reply"].update(ticket="forgotten")),

@@ -12,8 +12,11 @@ from checker.workload import ODD, ON_DEMAND, serial_of, zone_of
 AT_ONCE = 50
 TRIES = 3
 
-# How long a replica may stay behind, not counting faults and the recovery from them.
+# How long a replica may stay behind while its way to the origin is open.
 LAG_S = 30
+
+# These close the way. Other faults leave it a majority, and excuse at most LAG_S more in all.
+CLOSING = {"link-outage", "kill-relay", "kill-island", "forgetful-majority"}
 
 
 def read_all(site: Site, node: str) -> None:
@@ -45,7 +48,19 @@ def check_end(record: Record, seen: Seen) -> None:
                 seen.counts["compared"] += compared[node]["questions"]
 
 
+def _covered(faults: list[Fault], start: float, end: float) -> float:
+    """How much of a span lies in a fault or the recovery from one. Overlaps count once."""
+    total = 0.0
+    for fault in sorted(faults, key=lambda each: each.start):
+        until = min(end, fault.recovered)
+        total += max(0, until - max(start, fault.start))
+        start = max(start, until)
+    return total
+
+
 def check_lag(record: Record, seen: Seen, faults: list[Fault]) -> None:
+    on_the_way = [f for f in faults if not all("luna" in target for target in f.targets)]
+    closing = [f for f in on_the_way if f.kind in CLOSING or len(f.targets) > 1]
     zero = record.start["at"]
     for apex in (ON_DEMAND, ODD):
         reached = stop = record.events["stop"][0]["at"] - zero
@@ -54,7 +69,8 @@ def check_lag(record: Record, seen: Seen, faults: list[Fault]) -> None:
             if got := seen.first_got.get(("tharsis", apex, step)):
                 reached = min(reached, got[0] - zero)
             since = seen.first_got.get(("earth", apex, step), (zero + stop,))[0] - zero
-            struck = sum(max(0, min(reached, f.recovered) - max(since, f.start)) for f in faults)
-            if reached - since - struck > LAG_S:
+            closed = _covered(closing, since, reached)
+            excused = min(_covered(on_the_way, since, reached), closed + LAG_S)
+            if reached - since - excused > LAG_S:
                 rule = "P4 a partial replica stood still"
                 seen.findings.add(rule, apex, serial_of(step), f"{since:.0f} to {reached:.0f} s")

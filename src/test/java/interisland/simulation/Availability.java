@@ -20,6 +20,9 @@ final class Availability {
   /** When each node was last kept, by a failed disk, from learning that it has been added again. */
   private final Map<Machine, Long> uninformedAt = new HashMap<>();
 
+  /** The process of each node that last met a full disk. */
+  private final Map<Machine, Life> starved = new HashMap<>();
+
   private int networkFaults;
   private long networkSoundSince;
 
@@ -69,7 +72,12 @@ final class Availability {
       } else if (known == null || !known.life.equals(machine.life())) {
         sound.put(machine, new Sound(machine.life(), site.world.millis()));
       }
-      if (sound.containsKey(machine) && isUninformed(machine)) {
+      if (machine.isUp() && machine.disk.freeBytes() == 0) {
+        starved.put(machine, machine.life());
+      }
+      if (sound.containsKey(machine)
+          && machine.life().equals(starved.get(machine))
+          && isUninformed(machine)) {
         uninformedAt.put(machine, site.world.millis());
       }
     }

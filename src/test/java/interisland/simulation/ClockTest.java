@@ -4,7 +4,6 @@ import static interisland.simulation.WorldTest.byRelay;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
@@ -144,9 +143,11 @@ class ClockTest {
 
     world.start().run(ALARM_MS);
 
-    // The wrong one goes by the log, which is out by a commit.
+    // The wrong one goes by the log, which lags by a commit. Members that hear of an entry under a
+    // millisecond apart count from it differently, so it may also lead by that much.
+    long latest = world.now() + (long) world.speed;
     assertThat(machines)
-        .allSatisfy(each -> assertThat(time(each)).isCloseTo(world.now(), within(World.SECOND)));
+        .allSatisfy(each -> assertThat(time(each)).isBetween(world.now() - World.SECOND, latest));
     assertThat(alarms(world)).containsExactly(machines.get(wrong).toString());
   }
 

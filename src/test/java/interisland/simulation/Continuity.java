@@ -8,10 +8,13 @@ import interisland.node.gateway.Island;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,19 +24,33 @@ import org.jspecify.annotations.Nullable;
 final class Continuity implements Ledger.Listener {
   /** What all the nodes of all islands share. */
   static final class Notes {
-    /** Set by a restore or a dismissal, after which the history may be gone. */
-    boolean anyMaySkip;
-
     /** Zones of which an operator has ordered a full copy. */
     final Set<Name> refilled = new HashSet<>();
 
     private final Map<Replica, Long> reached = new HashMap<>();
     private final Map<Log, Step> furthest = new HashMap<>();
+    private final List<Loss> losses = new ArrayList<>();
+
+    /** Excuses one skip of each replica that passes this test of its island and its origin. */
+    void historyMayBeGone(BiPredicate<String, String> affects) {
+      losses.add(new Loss(affects, new HashSet<>()));
+    }
+
+    private boolean excuses(Replica replica, String origin) {
+      for (Loss loss : losses) {
+        if (loss.affects.test(replica.log.island, origin) && loss.spent.add(replica)) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private record Log(String island, long epoch) {}
 
   private record Replica(Log log, Name apex) {}
+
+  private record Loss(BiPredicate<String, String> affects, Set<Replica> spent) {}
 
   private record Step(long position, Life life) {}
 
@@ -52,6 +69,14 @@ final class Continuity implements Ledger.Listener {
     this.referee = referee;
     life = machine.life();
     island = machine.gateway().island();
+    if (!notes.furthest.containsKey(log())) {
+      // A replica that was seeded or restored starts from what it holds.
+      for (Zone zone : island.state().zones().snapshot().all()) {
+        if (zone.whole() && zone.soa() != null && model.has(zone.apex())) {
+          notes.reached.putIfAbsent(new Replica(log(), zone.apex()), zone.head().sequence());
+        }
+      }
+    }
   }
 
   @Override
@@ -82,7 +107,10 @@ final class Continuity implements Ledger.Listener {
     long sequence = copy.head().sequence();
     Long held = notes.reached.put(replica, sequence);
     referee.require(
-        held == null || sequence <= held || notes.anyMaySkip || notes.refilled.contains(apex),
+        held == null
+            || sequence <= held
+            || notes.refilled.contains(apex)
+            || notes.excuses(replica, model.zone(apex).origin),
         Invariant.P4_EVERY_SERIAL_IN_ORDER,
         () ->
             "%s skipped from #%d to #%d of %s by a full copy"

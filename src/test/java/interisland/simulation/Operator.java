@@ -60,7 +60,11 @@ final class Operator {
           };
       trial.referee.note(order.toString());
       trial.requests.namesMayGo |= !(order instanceof FeedCommand.Subscribe);
-      trial.histories.continuity.anyMaySkip |= order instanceof FeedCommand.Dismiss;
+      if (order instanceof FeedCommand.Dismiss dismiss) {
+        // The dismissed island loses its history, and so may any that it is a hub for.
+        trial.histories.continuity.historyMayBeGone(
+            (at, origin) -> !at.equals(through.site.name()) && !origin.equals(dismiss.island()));
+      }
       if (order instanceof FeedCommand.Refill) {
         trial.histories.continuity.refilled.add(zone.apex);
       }
@@ -178,7 +182,8 @@ final class Operator {
     }
 
     trial.hosts(site).holders.restored(backup.tickets);
-    trial.histories.continuity.anyMaySkip = true;
+    // Its own zones begin a new history, and as a hub or a subscriber it has gone back.
+    trial.histories.continuity.historyMayBeGone((at, origin) -> !at.equals(origin));
     trial.requests.namesMayGo = true;
   }
 

@@ -31,7 +31,7 @@ class SweepTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "3, false", "3, true"})
+  @CsvSource({"1, false", "2, false", "2, true", "3, false", "3, true"})
   void theZoneMovesOnAndItsMissesAreAnswered(int format, boolean restarts, @TempDir Path folder)
       throws IOException {
     world.network.formats.put("mars", format);

@@ -64,8 +64,8 @@ class RetentionTest {
         ledger.reload();
       }
       long share = Retention.ISLAND_BYTES / sharers;
-      long oneStep = ledger.historyBytes(busy, zones.snapshot().get(busy).head().sequence() - 1);
-      assertThat(kept(busy)).isBetween(share, share + oneStep);
+      // History is cut by whole transactions, and each of these takes 3,100 bytes.
+      assertThat(kept(busy)).isBetween(share, share + 3100 - 1);
       all.subList(1024, 4096).forEach(ledger::remove);
     }
   }
