@@ -8,7 +8,7 @@ Script: `copy_replaces_forked_partial_unseen`. Found by the independent record o
 
 **Fix.** From format 4, a copy at the partial replica's own version must have its hash chain, or else the zone has forked. Any copy is put off while the origin is known to have gone back and has yet to answer the comparison. That second rule was tried alone first, and the script still failed, probably because the copy comes before any reply has shown that the origin went back.
 
-**Still open.** A copy of another version that comes before such a reply is still taken: `WholeForOthersTest.aCopyWithAnotherHistoryAtALaterVersionIsAFork`, the known bug `later-copy-over-a-fork`. It holds the replies back. On real gateways, three runs of the script with one more update all raised the alarm. Closing it needs the partial replica's head in the request for a copy, or a comparison before every such copy. Neither was tried, for lack of time.
+**Still open.** A copy of another version that comes before such a reply is still taken: `WholeForOthersTest.aCopyWithAnotherHistoryAtALaterVersionIsAFork`, the known bug `later-copy-over-a-fork`. It holds the replies back. On real gateways, three runs of the script with one more update all raised the alarm. Closing it needs the partial replica's head in the request for a copy, or a comparison before every such copy. Neither has been tried. The head could follow the body of an opening or a widening, where version 0.3 does not look. A hub may lack the history, so the origin must be asked too.
 
 **Test.** `WholeForOthersTest.aCopyWithAnotherHistoryAtTheSameVersionIsAFork` and `aCopyDoesNotReplaceNamesThatAwaitAComparison`.
 

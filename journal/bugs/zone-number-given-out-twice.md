@@ -15,6 +15,7 @@ It was left over from [the fix for a forgotten zone](rollback-drops-partial.md),
 **Cost.** Up to about 100 bytes in a heartbeat that adds or removes a zone. Version 0.3 reads past them.
 
 **What is open.** After more than 16 such heartbeats the evidence has gone (`many-zones-after-a-rollback`, in `RollbackTest`). Keeping all of it would make each such list grow with every zone that the origin ever had. Asking the origin about each zone that leaves would delay every `hide` by a round trip.
+A way that is left to try: the origin stores every such heartbeat, a subscriber states its last 16 when it opens a session, and later lists also name the first that differs.
 
 **A lead that was no bug.** A partial replica that has forked, is hidden and is published again does stay pending, but under `older-serial`, and only until the origin's serial catches up. `RollbackTest.aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain` shows that.
 
