@@ -16,8 +16,16 @@ The new one also asks, and asks again if it hears that island for an hour with n
 **Limits.** Other islands learn the zone's apex during the wait. Leaving it out of the list would have them deny the names of a zone that is merely new.
 By reading, a zone that is added in the very log entry that brings the suffix does not wait.
 
-**Still open.** An island that is formed with the suffix knows of no old island, so it neither waits nor takes that island's word (`hidden-moved-to-a-new-island`, in `replication.feed.KnownBugsTest`).
-Taking the owner of the suffix above for the old island would let it hide the zones of every island below it, and hold them all back at each founding. That was not built.
-[A zone from a resolver](moved_hidden_resolver_zone_leaks.md) and [a suffix that moves twice](hidden_zone_leaks_after_two_moves.md) also still leak.
+**An island that is formed with the suffix** knew of no old island (`hidden-moved-to-a-new-island`). Now one whose entry an authority has stated, as its federation file shows, asks the island with the suffix above, and believes it until it has answered.
+Islands that are founded together wait for nobody, and the root and the reverse trees do not count as a suffix above. The test is `EarlierIslandsTest.anIslandJoinsWithTheSuffix`.
+The cost is that such an island's zones miss elsewhere until that island is heard or `publish` is given, also when it is rebuilt.
+
+[A zone from a resolver](moved_hidden_resolver_zone_leaks.md) and [a suffix that moves twice](hidden_zone_leaks_after_two_moves.md) were mended too.
+
+**Still open.** Each has a test in `EarlierIslandsTest` that is expected to fail.
+
+- A new island that takes over the very suffix of an island with none above it has nothing in its federation file that names that island. Asking those whose entries changed in the same order would make two new islands wait for each other.
+- The apex. Take a held zone below a public zone of the same island. If it proves hidden, its names must have been denied from that zone. If it proves new, they must have missed. Only its apex tells other islands which names to treat so, unless the public zone stops denying any name, which breaks answering in a blackout.
+  With no public zone above it, a mark at the suffix could stand for it. That was not built.
 
 **An independent check reports:** "ran moves with the old island cut off, with whole and partial readers, an alias, `publish`, `zone remove`, a kill, and a restore of either island, which held, but a resolver zone and a suffix that moves twice still leak (two finds)."

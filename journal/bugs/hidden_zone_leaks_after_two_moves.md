@@ -1,12 +1,21 @@
 # A hidden zone leaks if its suffix moves twice before its island is heard
 
-Script: `hidden_zone_leaks_after_two_moves`. Found by the independent check of the fixes to moves and secondaries. **Open.**
+Script: `hidden_zone_leaks_after_two_moves`. Found by the independent check of the fixes to moves and secondaries.
 
 **How it shows.** Earth hides a zone and is cut off. Its suffix goes to Luna, and then to Io, which adds the zone from a file of its own. Mars reads it, also after Earth is heard.
 
 **Cause.** Io [asks only the last owner](hidden-moved-unheard.md). Luna says that it has named all hidden zones, though it still waits for Earth. By reading, Io then drops Earth's word, as the suffix did not come from Earth.
 
-**Why it is open.** No fix was tried. Luna could keep back its answer until its own wait ends, but that only delays the leak: Earth's names must also reach Io, and be believed there.
-That changes whose word may hide a zone, and there was no time left to have it checked.
+**Fix.** An island that passes a suffix on passes on its doubt. Its answer names the earlier islands that it has not heard, and the new origin asks each of them and believes it for that suffix.
+The doubt outlasts the suffix, and is split when only a part moves on. An answer counts only if every name in it could be taken, and is otherwise asked for again.
 
-**Way round.** `hide` the zone at the new island before adding it.
+A second cause showed in the test. A zone that Luna held back was in Luna's list, which Io took as proof that it was public. The list now has only a mark for it.
+
+**Test.** `EarlierIslandsTest`: two moves, with and without the zone on the way, a suffix that comes back, a part that moves on, and islands that name each other.
+
+**Cost.** The message `ceded` is longer. A zone waits for every earlier island, one round trip after another. A doubt that was passed on stays stored, so if the suffix returns much later, the first island's old orders are carried out again.
+
+**Not taken.** Luna could keep back its answer and relay Earth's names. But Earth names hidden zones only to the island that has the suffix, and that would make Io depend on Luna staying in reach.
+
+**Still open.** An island that hears of two moves at once never learns who had the suffix in between, and drops that island's word (`two-moves-heard-as-one`, in `EarlierIslandsTest`).
+The directory keeps only the latest statement on each party. An authority could state a suffix's earlier islands, which changes signed statements that 0.3 must pass on.

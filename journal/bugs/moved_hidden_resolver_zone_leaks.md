@@ -1,11 +1,16 @@
 # A hidden zone from a resolver leaks at its new island until the old one is heard
 
-Script: `moved_hidden_resolver_zone_leaks`. Found by the independent check of the fixes to moves and secondaries. **Open.**
+Script: `moved_hidden_resolver_zone_leaks`. Found by the independent check of the fixes to moves and secondaries.
 
 **How it shows.** Earth hides a zone that it takes from a resolver, and is cut off. The suffix goes to Luna, which gives `resolver add`. Mars reads the zone's records at once.
 
 **Cause.** Such a zone has no export to carry the mark, and [the wait for the old island](hidden-moved-unheard.md) holds back only whole zones (`Vetting.replaced`, `Subscriptions.isHeldBack`).
 
-**Why it is open.** No fix was tried. Other islands' requests for a resolver's zone would have to wait too, and be taken up when the wait ends. There was no time left to have that checked.
+**Fix.** A resolver's zone is held back like any other, and the requests that waited are answered when the wait ends. The old island's list does not excuse it, since a resolver also sees the hidden zones below a public one.
+For the same reason a resolver's zone above the suffix tells no name under it until then.
 
-**Way round.** `hide` the zone at the new island before adding it.
+**Test.** `MovedResolverTest`.
+
+**Cost.** A public zone from a resolver misses at other islands after a move, until the old island is heard or `publish` is given. The wait of a zone above raises no alarm, and ends only with the answer or the old island's removal.
+
+**A lead.** By reading, the wait after a restore still covers only whole zones.

@@ -15,6 +15,6 @@ Either way a zone that is added under the suffix is held back, with the alarm `h
 
 **Not taken.** Handing over the wildcard would also hide zones that the new origin already published below that suffix.
 
-**A first form** named only 100 removed zones. Its check showed that the rest leaked through the new origin's resolver, and once the old island was removed (`removed_hidden_zones_leak_by_heirs_resolver`, `removed_hidden_zones_leak_when_old_island_leaves`). Past 990 they still can. `CrowdedMoveTest` demands that the 900th is hidden.
+**A first form** named only 100 removed zones. Its check showed that the rest leaked through the new origin's resolver, and once the old island was removed (`removed_hidden_zones_leak_by_heirs_resolver`, `removed_hidden_zones_leak_when_old_island_leaves`). [A later fix](removed_zones_fill_heirs_patterns.md) removed the limit, and the wait past it.
 
 **An independent check reports:** "I moved a suffix with 90, 120 and 1,000 removed hidden zones, with skipped hours, a restart and 0.3.0 on either side; the first case is fixed, but zones after the hundredth now leak through the heir's resolver, after `party remove`, or on a second move."

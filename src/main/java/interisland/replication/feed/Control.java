@@ -104,8 +104,15 @@ record Control(String origin, long session, Body body) {
   /** To the old island of these suffixes, in no session: asks which zones it hid under them. */
   record Gained(List<ZonePattern> suffixes) implements Body {}
 
-  /** From their old island, in no session: it has named every zone that it hid under them. */
-  record Ceded(List<ZonePattern> suffixes) implements Body {}
+  /**
+   * From their old island, in no session: it has named every zone that it hid under them.
+   *
+   * @param unheard the islands that had them earlier, whose word it still lacks
+   */
+  record Ceded(List<ZonePattern> suffixes, List<Former> unheard) implements Body {}
+
+  /** An island that once had a suffix. */
+  record Former(Name suffix, String island) {}
 
   /**
    * To an origin that has begun this epoch, in no session: the serials that are held from before.
@@ -203,7 +210,11 @@ record Control(String origin, long session, Body body) {
       case Note note -> table.u8(NOTE).varint(note.time()).sized(note.sealed());
       case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
       case Gained gained -> write(table.u8(GAINED), gained.suffixes());
-      case Ceded ceded -> write(table.u8(CEDED), ceded.suffixes());
+      case Ceded ceded -> {
+        write(table.u8(CEDED), ceded.suffixes());
+        table.varint(ceded.unheard().size());
+        ceded.unheard().forEach(each -> table.sized(each.suffix().wire()).text(each.island()));
+      }
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
         shown.serials().forEach((apex, serial) -> table.sized(apex.wire()).u32(serial));
@@ -253,7 +264,11 @@ record Control(String origin, long session, Body body) {
       case NOTE -> new Note(in.varint(), in.sized());
       case HIDDEN -> new Hidden(patterns(in));
       case GAINED -> new Gained(patterns(in));
-      case CEDED -> new Ceded(patterns(in));
+      case CEDED ->
+          new Ceded(
+              patterns(in),
+              Packing.list(
+                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())));
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, Integer> serials = new TreeMap<>();

@@ -295,7 +295,9 @@ final class Feed {
   @Nullable Zone held(long id) {
     Listing listing = catalog.get(id);
     Zone zone =
-        listing == null || (!own && holdings.get(id) == null) ? null : context.zone(listing.apex());
+        listing == null || (own ? listing.hasMoved() : holdings.get(id) == null)
+            ? null
+            : context.zone(listing.apex());
     return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
   }
 

@@ -66,6 +66,7 @@ final class FeedOrders {
     List<ZonePattern> before = registry.get().settings.hidden;
     for (ZonePattern pattern : patterns) {
       if (!before.contains(pattern)
+          && !registry.get().settings.hiddenBeyond.contains(pattern.name())
           && registry.get().own().state.unvetted.stream().noneMatch(pattern::matches)) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND,

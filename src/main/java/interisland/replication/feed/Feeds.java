@@ -117,15 +117,18 @@ public final class Feeds implements StateModule<FeedCommand> {
         new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
     publisher =
         new Publisher(
-            context, heartbeats, this::isHidden, apex -> registry().successions.needsMark(apex));
+            context,
+            heartbeats,
+            this::isHidden,
+            apex -> registry().vetting.holds(apex),
+            apex -> registry().successions.needsMark(apex));
     hiding =
         new Hiding(
             context,
             this::registry,
             publisher,
             secret,
-            apex -> listeners.forEach(listener -> listener.hidingChanged(apex)),
-            this::released);
+            apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
@@ -331,7 +334,9 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Whether a hidden pattern is this very name, which is then taken for the apex of a zone. */
   public boolean isHiddenByName(Name apex) {
-    return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
+    return !apex.isWildcard()
+        && (registry().settings.hidden.contains(new ZonePattern(apex))
+            || registry().settings.hiddenBeyond.contains(apex));
   }
 
   /**
@@ -340,7 +345,17 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public boolean isHidingInDoubt(Name apex) {
     Feed own = registry().feeds.get(context.island());
-    return own != null && (own.state.inDoubt || own.state.unvetted.contains(apex));
+    Zone zone = context.zone(apex);
+    return own != null
+        && ((own.state.inDoubt && zone != null && zone.whole())
+            || own.state.unvetted.contains(apex));
+  }
+
+  /**
+   * Whether a resolver's zone may not tell of a name yet, as a move may have lost such an order.
+   */
+  public boolean isHidingInDoubt(Name apex, Name name) {
+    return registry().vetting.bars(apex, name);
   }
 
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
@@ -356,11 +371,16 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
   public void infoChanged(Name apex) {
+    Zone zone = context.zone(apex);
+    if (zone != null && !zone.whole()) {
+      registry().vetting.replaced(apex); // the ledger does not tell of a resolver's new zone
+    }
     publisher.changed(registry().own(), apex);
   }
 
   /** At founding, once our zones and the directory are there: sets our subscriptions. */
   public void found(List<ZonePattern> patterns) {
+    registry().vetting.founded();
     begin(patterns);
     founding().greet();
   }

@@ -11,24 +11,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a zone hidden when its suffix changes hands. The old origin names its hidden zones to the
- * new one, which takes that only of zones that have come to it from that island. Either may hear of
- * the move first. It acts from format 4, while a command is applied.
+ * new one, and the earlier islands that it has not heard itself. The new one takes that only of
+ * zones that have come to it from or through that island. Either may hear of the move first. It
+ * acts from format 4, while a command is applied.
  */
 record HiddenMoves(Context context, Registry registry) {
-  /** Each name takes one of the new origin's patterns, so zones that are gone leave it some. */
-  private static final int MAX_REMOVED = Choice.MAX_PATTERNS - 10;
-
-  /** A suffix that came to us from this island. */
+  /** A suffix that came to us from this island, perhaps by way of others. */
   record Gain(Name suffix, String island, long at) {}
 
   /** All that is stored. */
@@ -43,6 +43,10 @@ record HiddenMoves(Context context, Registry registry) {
     /** By their new origin, the suffixes of which it is still to hear that all has been told. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, NavigableSet<Name>> ceded = new TreeMap<>();
+
+    /** The old origins of whose answer under way a name could not be taken. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<String> misheard = new TreeSet<>();
 
     List<Gain> gains = new ArrayList<>();
   }
@@ -66,14 +70,13 @@ record HiddenMoves(Context context, Registry registry) {
     suffixes.addAll(registry.topology().suffixes().keySet());
     for (Name suffix : suffixes) {
       String old = FeedTopology.owner(owners, suffix);
+      if (!Objects.equals(old, registry.topology().owner(suffix))) {
+        registry.vetting.separate(suffix);
+      }
       if (old != null && !old.equals(self) && isOurs(suffix)) {
         state().gains.removeIf(gain -> gain.suffix.equals(suffix));
         state().gains.add(new Gain(suffix, old, context.replica().time()));
-        List<Name> apart =
-            suffixes.stream()
-                .filter(each -> each.isWithin(suffix) && !each.equals(suffix))
-                .toList();
-        registry.vetting.gained(suffix, apart, old);
+        registry.vetting.gained(suffix, suffixes, old);
       } else if (self.equals(old)) {
         cede(registry.topology().owner(suffix), suffix);
       }
@@ -127,37 +130,74 @@ record HiddenMoves(Context context, Registry registry) {
 
   /** A zone may have been removed before its suffix moved, or not have been added yet. */
   private Stream<Name> absent() {
-    return Stream.concat(
+    return Stream.of(
             new Endings(context.replica(), context.ledger()).removed().stream(),
-            registry.settings.hidden.stream().map(ZonePattern::name))
+            registry.settings.hidden.stream().map(ZonePattern::name),
+            registry.settings.hiddenBeyond.stream())
+        .flatMap(names -> names)
         .filter(apex -> !apex.isWildcard());
   }
 
   void hear(String island, List<ZonePattern> apexes) {
     NavigableSet<Name> foretold = state().foretold.computeIfAbsent(island, _ -> new TreeSet<>());
-    apexes.stream()
-        .map(ZonePattern::name)
-        .filter(apex -> !apex.isWildcard())
-        .limit(Choice.MAX_PATTERNS - foretold.size())
-        .forEach(foretold::add);
+    for (ZonePattern pattern : apexes) {
+      Name apex = pattern.name();
+      if (foretold.size() >= Choice.MAX_PATTERNS
+          && island.equals(registry.topology().owner(apex))) {
+        state().misheard.add(island);
+      } else if (!apex.isWildcard()) {
+        foretold.add(apex);
+      }
+    }
+  }
+
+  /**
+   * At the end of an island's answer: whether all its names were taken. If not, it is asked again.
+   */
+  boolean heardWhole(String island) {
+    return !state().misheard.remove(island);
+  }
+
+  /**
+   * Takes an old origin's word that another island had the suffix before it. Says whether that is
+   * news, so that islands which have passed a suffix to and fro do not name each other for ever.
+   */
+  boolean referred(String by, Control.Former former) {
+    long at = gains(by, former.suffix()).mapToLong(Gain::at).max().orElse(0);
+    boolean news =
+        !former.island().equals(context.island())
+            && !former.island().equals(by)
+            && state().gains.stream()
+                .noneMatch(
+                    gain ->
+                        gain.island.equals(former.island())
+                            && gain.suffix.equals(former.suffix())
+                            && gain.at >= at);
+    if (news) {
+      state().gains.add(new Gain(former.suffix(), former.island(), at));
+    }
+    return news;
   }
 
   /** Tells the new origins whose format is known, and gives the zones that we must now hide. */
-  List<ZonePattern> finishEntry() {
+  List<Name> finishEntry() {
     State state = registry.settings.hiddenMoves;
     if (state == null) {
       return List.of();
     }
     state.untold.entrySet().removeIf(each -> tell(each.getKey(), each.getValue()));
-    List<ZonePattern> due = new ArrayList<>();
+    List<Name> due = new ArrayList<>();
     state.foretold.forEach(
         (island, apexes) -> {
           // One that is still that island's here may be about to move.
           for (Name apex : List.copyOf(apexes)) {
             if (!island.equals(registry.topology().owner(apex))) {
               apexes.remove(apex);
-              if (isOurs(apex) && gains(island, apex).anyMatch(gain -> !isPublished(apex, gain))) {
-                due.add(new ZonePattern(apex));
+              OptionalLong since = cameAt(island, apex);
+              if (since.isEmpty() || !isOurs(apex)) {
+                state.misheard.add(island);
+              } else if (!isPublished(apex, since.getAsLong())) {
+                due.add(apex);
               }
             }
           }
@@ -174,37 +214,48 @@ record HiddenMoves(Context context, Registry registry) {
     }
     NavigableSet<Name> suffixes = state().ceded.remove(heir);
     if (format > 3) {
-      NavigableSet<Name> left = new TreeSet<>(apexes);
-      left.removeIf(apex -> !registry.isHidden(apex));
-      List<Name> told = foremost(left);
-      told.forEach(left::remove);
-      send(heir, told.stream(), Control.Hidden::new);
-      // Where a name is left out, the new origin goes on holding back the zones that it adds.
-      Stream<Name> complete =
-          (suffixes == null ? Stream.<Name>empty() : suffixes.stream())
-              .filter(suffix -> left.stream().noneMatch(apex -> apex.isWithin(suffix)));
-      send(heir, complete, Control.Ceded::new);
+      // The live zones go first, so that they get the patterns which the new origin can spare.
+      Map<Boolean, List<Name>> byLife =
+          apexes.stream()
+              .filter(registry::isHidden)
+              .collect(Collectors.partitioningBy(registry.moves.ceded::contains));
+      Stream.of(true, false).map(byLife::get).forEach(names -> name(heir, names));
+      if (suffixes != null) {
+        suffixes.stream()
+            .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
+            .forEach(some -> send(heir, ceded(heir, some)));
+      }
     }
     return true;
   }
 
-  /** The zones that we have or that a pattern names, and then some of the removed ones. */
-  private List<Name> foremost(NavigableSet<Name> apexes) {
-    NavigableSet<Name> current = new TreeSet<>(registry.moves.ceded);
-    registry.settings.hidden.forEach(pattern -> current.add(pattern.name()));
-    return Stream.concat(
-            apexes.stream().filter(current::contains),
-            apexes.stream().filter(apex -> !current.contains(apex)).limit(MAX_REMOVED))
-        .limit(Choice.MAX_PATTERNS)
-        .toList();
+  private Control.Ceded ceded(String heir, List<Name> suffixes) {
+    return new Control.Ceded(
+        suffixes.stream().map(ZonePattern::new).toList(),
+        suffixes.stream()
+            .flatMap(each -> registry.vetting.unheard(each, heir))
+            .distinct()
+            .toList());
   }
 
-  private void send(
-      String heir, Stream<Name> names, Function<List<ZonePattern>, Control.Body> body) {
-    names
+  private void name(String heir, List<Name> apexes) {
+    apexes.stream()
         .map(ZonePattern::new)
         .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
-        .forEach(some -> context.send(heir, new Control(context.island(), 0, body.apply(some))));
+        .forEach(some -> send(heir, new Control.Hidden(some)));
+  }
+
+  private void send(String heir, Control.Body body) {
+    context.send(heir, new Control(context.island(), 0, body));
+  }
+
+  /**
+   * When the zone's suffix came from or through that island, or 0 if that is not known. Empty if it
+   * did not.
+   */
+  private OptionalLong cameAt(String island, Name apex) {
+    OptionalLong at = gains(island, apex).mapToLong(Gain::at).min();
+    return at.isEmpty() && registry.vetting.awaits(island, apex) ? OptionalLong.of(0) : at;
   }
 
   private Stream<Gain> gains(String island, Name apex) {
@@ -213,9 +264,8 @@ record HiddenMoves(Context context, Registry registry) {
   }
 
   /** Whether our operator has published the zone since it came. */
-  private boolean isPublished(Name apex, Gain gain) {
-    return registry.settings.published.getOrDefault(new ZonePattern(apex).toString(), -1L)
-        >= gain.at;
+  private boolean isPublished(Name apex, long since) {
+    return registry.settings.published.getOrDefault(new ZonePattern(apex).toString(), -1L) >= since;
   }
 
   private boolean isOurs(Name name) {

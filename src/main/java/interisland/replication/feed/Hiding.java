@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,26 +20,27 @@ import java.util.stream.Stream;
  * only while a command is applied.
  */
 final class Hiding {
+  /**
+   * Zones that move here take patterns only up to this many, so that the operator has some left.
+   */
+  private static final int PATTERNS_FOR_MOVES = Choice.MAX_PATTERNS - 100;
+
   private final Context context;
   private final Supplier<Registry> registry;
   private final Publisher publisher;
   private final Supplier<byte[]> secret;
   private final Consumer<Name> changed;
-  private final Consumer<Name> released;
 
   /**
    * @param secret one that all the island's backups have
-   * @param changed hears of each own zone that is hidden or published
-   * @param released hears of each that {@link Vetting} no longer holds back
+   * @param changed hears of each own zone that is hidden or published, or no longer held back
    */
   Hiding(
       Context context,
       Supplier<Registry> registry,
       Publisher publisher,
       Supplier<byte[]> secret,
-      Consumer<Name> changed,
-      Consumer<Name> released) {
-    this.released = released;
+      Consumer<Name> changed) {
     this.context = context;
     this.registry = registry;
     this.publisher = publisher;
@@ -52,20 +54,29 @@ final class Hiding {
     Choice old = new Choice(before);
     for (Zone zone : context.editor().snapshot().all()) {
       Name apex = zone.apex();
-      if (zone.info().origin().equals(context.island())
-          && old.matches(apex) != registry.get().isHidden(apex)) {
-        publisher.replaced(own, apex);
-        changed.accept(apex);
+      if (zone.info().origin().equals(context.island()) && differs(old, apex)) {
+        follow(apex);
       }
     }
+    registry.get().vetting.settle().forEach(this::follow);
     publisher.finishEntry(own);
-    registry.get().vetting.settle().forEach(released);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs && context.replica().format() > 3) {
       note(before);
       announceAbsent(old);
     }
     return differs;
+  }
+
+  private boolean differs(Choice old, Name apex) {
+    return old.matches(apex) != registry.get().isHidden(apex)
+        && !registry.get().settings.hiddenBeyond.contains(apex);
+  }
+
+  /** What other islands may know of a zone has changed. */
+  private void follow(Name apex) {
+    publisher.replaced(registry.get().own(), apex);
+    changed.accept(apex);
   }
 
   /** A zone that is not here is hidden too, as a resolver may still know its names. */
@@ -78,7 +89,7 @@ final class Hiding {
             .filter(apex -> !apex.isWildcard());
     Stream<Name> removed =
         new Endings(context.replica(), context.ledger())
-            .removed().stream().filter(apex -> old.matches(apex) != registry.get().isHidden(apex));
+            .removed().stream().filter(apex -> differs(old, apex));
     Stream.concat(named, removed)
         .distinct()
         .filter(apex -> context.editor().snapshot().get(apex) == null)
@@ -135,39 +146,60 @@ final class Hiding {
     return announce(before);
   }
 
-  /**
-   * Hides the zones that have moved here and were hidden, as far as the limit of patterns allows.
-   */
+  /** Hides the zones that have moved here and were hidden. */
   void followMoves() {
-    List<ZonePattern> moved = registry.get().hiddenMoves.finishEntry();
+    Registry.Settings settings = registry.get().settings;
+    List<Name> moved =
+        registry.get().hiddenMoves.finishEntry().stream()
+            .filter(apex -> !registry.get().isHidden(apex))
+            .toList();
     if (!moved.isEmpty()) {
-      List<ZonePattern> before = registry.get().settings.hidden;
-      Stream<ZonePattern> added =
-          moved.stream().filter(each -> !registry.get().isHidden(each.name()));
-      registry
-          .get()
-          .hide(Stream.concat(before.stream(), added).limit(Choice.MAX_PATTERNS).toList());
+      List<ZonePattern> before = settings.hidden;
+      int room = Math.clamp(PATTERNS_FOR_MOVES - before.size(), 0, moved.size());
+      Stream<ZonePattern> added = moved.stream().limit(room).map(ZonePattern::new);
+      registry.get().hide(Stream.concat(before.stream(), added).toList());
+      List<Name> beyond = moved.subList(room, moved.size());
+      settings.hiddenBeyond.addAll(beyond);
+      beyond.forEach(this::follow);
       var _ = announce(before);
     }
-    registry.get().vetting.finishEntry().forEach(released);
+    registry.get().vetting.finishEntry().forEach(this::follow);
   }
 
-  /**
-   * An old origin has named all that it hid under these suffixes. With no pattern to spare, some
-   * may not be hidden here, so its word then ends no doubt.
-   */
-  void ceded(String island, List<ZonePattern> suffixes) {
+  /** An old origin names some of the zones that it hid. */
+  void hear(String island, List<ZonePattern> apexes) {
+    registry.get().hiddenMoves.hear(island, apexes);
     followMoves();
-    if (registry.get().settings.hidden.size() < Choice.MAX_PATTERNS) {
-      registry.get().vetting.answered(island, suffixes).forEach(released);
+  }
+
+  /** An old origin has named all that it hid under some suffixes. */
+  void ceded(String island, Control.Ceded answer) {
+    followMoves();
+    if (registry.get().hiddenMoves.heardWhole(island)) {
+      registry.get().vetting.answered(island, answer).forEach(this::follow);
+    } else {
+      registry.get().vetting.askAgain(island);
     }
   }
 
-  /** On an order to publish: lets out the zones that await their old island. Says if any did. */
+  /**
+   * On an order to publish: lets out the zones that await their old island, or are hidden without a
+   * pattern. Says if there were any.
+   */
   boolean vouchFor(List<ZonePattern> patterns) {
+    SortedSet<Name> hiddenBeyond = registry.get().settings.hiddenBeyond;
+    List<ZonePattern> beyond =
+        patterns.stream().filter(each -> hiddenBeyond.contains(each.name())).toList();
+    for (ZonePattern pattern : beyond) {
+      hiddenBeyond.remove(pattern.name());
+      follow(pattern.name());
+    }
+    if (!beyond.isEmpty()) {
+      note(beyond);
+    }
     List<Name> freed = registry.get().vetting.release(new Choice(patterns)::matches);
-    freed.forEach(released);
-    return !freed.isEmpty();
+    freed.forEach(this::follow);
+    return !freed.isEmpty() || !beyond.isEmpty();
   }
 
   /** At a restore. The backup may be older than an order to hide, of which these islands know. */

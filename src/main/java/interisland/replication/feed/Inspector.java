@@ -6,6 +6,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.health.Stalls;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,8 +61,13 @@ final class Inspector {
           .values()
           .forEach(subscriber -> subscribers.add(downstream(feed, subscriber)));
     }
-    return new FeedStatus(
-        registry.settings.patterns, registry.settings.hidden, origins, subscribers);
+    List<ZonePattern> hidden = new ArrayList<>(registry.settings.hidden);
+    registry.settings.hiddenBeyond.stream()
+        .filter(apex -> context.zone(apex) != null)
+        .map(ZonePattern::new)
+        .filter(pattern -> !registry.settings.hidden.contains(pattern))
+        .forEach(hidden::add);
+    return new FeedStatus(registry.settings.patterns, hidden, origins, subscribers);
   }
 
   private static FeedStatus.Origin origin(Feed feed, FeedTopology topology) {

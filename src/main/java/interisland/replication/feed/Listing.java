@@ -45,7 +45,7 @@ record Listing(long id, Shape shape, long sequence, long confirmedAt) {
   /**
    * The mark that takes this listing's place once the zone has moved away and been removed. An
    * island that still takes it for ours holds it empty, so its names miss. Its time is the
-   * removal's.
+   * removal's. A zone that {@link Vetting} holds back has one too.
    */
   Listing mark(long newId, long epoch, long now) {
     Shape empty =

@@ -19,16 +19,24 @@ final class Publisher {
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  /** Hidden zones that changed in it. No subscriber will ever release their history. */
+  /** Hidden and held zones that changed in it. No subscriber will ever release their history. */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;
+
+  /** The zones for which a {@linkplain Listing#mark mark} stands until they may be published. */
+  private final Predicate<Name> held;
 
   /** The zones that leave a {@linkplain Listing#mark mark} when they go. */
   private final Predicate<Name> marked;
 
   Publisher(
-      Context context, Heartbeats heartbeats, Predicate<Name> hidden, Predicate<Name> marked) {
+      Context context,
+      Heartbeats heartbeats,
+      Predicate<Name> hidden,
+      Predicate<Name> held,
+      Predicate<Name> marked) {
+    this.held = held;
     this.marked = marked;
     this.hidden = hidden;
     this.context = context;
@@ -43,7 +51,11 @@ final class Publisher {
 
   void replaced(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
-    if ((listing != null && !(listing.hasMoved() && marked.test(apex))) || ownZone(apex) != null) {
+    boolean staysMarked =
+        listing != null
+            && listing.hasMoved()
+            && (held.test(apex) || (marked.test(apex) && ownZone(apex) == null));
+    if (!staysMarked && (listing != null || ownZone(apex) != null)) {
       replaced.add(apex);
     }
   }
@@ -53,7 +65,7 @@ final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
-    } else if (hidden.test(apex)) {
+    } else if (hidden.test(apex) || (listing != null && held.test(apex))) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
@@ -99,7 +111,8 @@ final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
-        listed.add(Listing.of(++own.state.lastZoneId, zone));
+        Listing now = Listing.of(++own.state.lastZoneId, zone);
+        listed.add(held.test(apex) ? now.mark(now.id(), epoch, context.replica().time()) : now);
       } else if (old != null && marked.test(apex)) {
         listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
       }

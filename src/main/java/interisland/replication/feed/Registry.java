@@ -37,6 +37,10 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<ZonePattern> hidden = List.of();
 
+    /** The zones that came here hidden, and for which no pattern could be spared. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> hiddenBeyond = new TreeSet<>();
+
     /** When each pattern that is no longer hidden was published, from format 4. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, Long> published = new TreeMap<>();
@@ -171,7 +175,8 @@ final class Registry {
   }
 
   boolean isHidden(Name apex) {
-    return !settings.hidden.isEmpty() && hidden.matches(apex);
+    return (!settings.hidden.isEmpty() && hidden.matches(apex))
+        || settings.hiddenBeyond.contains(apex);
   }
 
   void hide(List<ZonePattern> patterns) {

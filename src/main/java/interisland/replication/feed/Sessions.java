@@ -184,9 +184,9 @@ final class Sessions implements Transport.Reader {
           Hiding.hold(feed, note);
         }
       }
-      case Control.Hidden hidden -> registry.get().hiddenMoves.hear(from, hidden.apexes());
+      case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
       case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained.suffixes());
-      case Control.Ceded ceded -> hiding.ceded(from, ceded.suffixes());
+      case Control.Ceded ceded -> hiding.ceded(from, ceded);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());

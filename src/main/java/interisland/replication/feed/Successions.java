@@ -205,8 +205,9 @@ final class Successions {
     return own == null
         ? List.of()
         : own.catalog.all().stream()
-            .filter(listing -> listing.hasMoved() && !needsMark(listing.apex()))
+            .filter(Listing::hasMoved)
             .map(Listing::apex)
+            .filter(apex -> !needsMark(apex) && !registry.vetting.holds(apex))
             .toList();
   }
 

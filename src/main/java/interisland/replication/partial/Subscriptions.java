@@ -230,7 +230,7 @@ final class Subscriptions implements Ledger.Listener {
    * hidden zones, so what it says of their names is never told.
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
-    if (isHeldBack(zone)) {
+    if (isHeldBack(zone) || (!zone.whole() && lists.isHidingInDoubt(zone.apex(), name))) {
       return null;
     }
     Zone nearest =
@@ -254,8 +254,7 @@ final class Subscriptions implements Ledger.Listener {
 
   /** Whether requests for its names must wait, after a restore, a new founding or a move. */
   boolean isHeldBack(Zone zone) {
-    return SerialGuard.isHeldBack(replica.island(), zone)
-        || (zone.whole() && lists.isHidingInDoubt(zone.apex()));
+    return SerialGuard.isHeldBack(replica.island(), zone) || lists.isHidingInDoubt(zone.apex());
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */

@@ -36,6 +36,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether requests for a name in a resolver's zone must wait, for the same reason. */
+  default boolean isHidingInDoubt(Name apex, Name name) {
+    return false;
+  }
+
   /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
   default boolean isUnlistedAfter(String origin, Name apex, long time) {
     return false;
@@ -119,6 +124,11 @@ public interface ZoneLists {
       @Override
       public boolean isHidingInDoubt(Name apex) {
         return feeds.isHidingInDoubt(apex);
+      }
+
+      @Override
+      public boolean isHidingInDoubt(Name apex, Name name) {
+        return feeds.isHidingInDoubt(apex, name);
       }
 
       @Override

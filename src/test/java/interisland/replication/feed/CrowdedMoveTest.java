@@ -3,7 +3,9 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.replication.feed.Archipelago.Island;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,27 +25,38 @@ class CrowdedMoveTest {
 
   @Test
   void removedZonesCrowdOutNoLiveOneAndStayHomeToo() {
-    for (int i = 1000; i < 2000; i++) {
+    luna.order(new FeedCommand.Hide(ownPatterns(20)));
+    for (int i = 1000; i < 3100; i++) {
       String apex = "job" + i + ".lab.earth.";
       earth.add(apex, 0);
       earth.replica.entry(() -> earth.remove(Name.of(apex)));
     }
     move();
-    assertThat(luna.feeds.isHidden(Name.of(VAULT))).isTrue();
-    assertThat(luna.feeds.isHidden(Name.of("job1899.lab.earth."))).isTrue();
+    assertThat(luna.feeds.status().hidden()).contains(ZonePattern.of(VAULT));
+    assertThat(IntStream.range(1000, 3100))
+        .allMatch(i -> luna.feeds.isHiddenByName(Name.of("job" + i + ".lab.earth.")));
     luna.order(new FeedCommand.Hide(Archipelago.patterns("more.luna.")));
-    requireHeldUntilPublished("job1999.lab.earth.");
+    requireHiddenUntilPublished("job3099.lab.earth.");
   }
 
   @Test
-  void aNewOriginWithNoPatternToSpareHoldsTheZoneBack() {
-    String[] all =
-        IntStream.range(0, Choice.MAX_PATTERNS)
-            .mapToObj(i -> "z" + i + ".luna.")
-            .toArray(String[]::new);
-    luna.order(new FeedCommand.Hide(Archipelago.patterns(all)));
+  void aNewOriginWithNoPatternToSpareHidesTheZoneToo() {
+    luna.order(new FeedCommand.Hide(ownPatterns(Choice.MAX_PATTERNS)));
     move();
-    requireHeldUntilPublished(VAULT);
+    requireHiddenUntilPublished(VAULT);
+  }
+
+  @Test
+  void andNamesItToTheNextIsland() {
+    luna.order(new FeedCommand.Hide(ownPatterns(Choice.MAX_PATTERNS)));
+    move();
+    sea.replan(sea.giving("lab.earth.", "mars"));
+    sea.run(70_000);
+    assertThat(mars.feeds.isHidden(Name.of(VAULT))).isTrue();
+  }
+
+  private static List<ZonePattern> ownPatterns(int count) {
+    return IntStream.range(0, count).mapToObj(i -> ZonePattern.of("z" + i + ".luna.")).toList();
   }
 
   private void move() {
@@ -52,11 +65,13 @@ class CrowdedMoveTest {
     sea.run(70_000);
   }
 
-  private void requireHeldUntilPublished(String apex) {
+  private void requireHiddenUntilPublished(String apex) {
+    luna.restart();
     luna.add(apex, 3);
     assertThat(sea.scheduler.runUntil(() -> mars.shows(apex, luna.zone(apex).head()), 130_000))
         .isFalse();
-    assertThat(luna.alarms()).anyMatch(alarm -> alarm.startsWith("hiding-unheard"));
+    assertThat(mars.zone(apex)).isNull();
+    assertThat(luna.feeds.status().hidden()).contains(ZonePattern.of(apex));
     luna.order(new FeedCommand.Publish(Archipelago.patterns(apex)));
     sea.awaitEqual(apex, luna, mars);
   }

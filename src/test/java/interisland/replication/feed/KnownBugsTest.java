@@ -10,14 +10,11 @@ import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
-import interisland.zone.lookup.Answer.Status;
-import interisland.zone.lookup.Lookup;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.xbill.DNS.Type;
 
 /** Open bugs in feeds. Each test asserts what is right. */
 class KnownBugsTest {
@@ -68,25 +65,6 @@ class KnownBugsTest {
     sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
     sea.awaitEqual("earth", earth, hub, ceres);
     assertThat(serials).as("K14").containsExactly(1, 2, 3, 4);
-  }
-
-  @Test
-  @KnownBug("hidden-moved-to-a-new-island")
-  void aHiddenZoneStaysHiddenAtAnIslandThatIsFormedWithItsSuffix() {
-    Archipelago sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
-    Island earth = sea.found("earth");
-    Island mars = sea.found("mars", "*.earth.");
-    earth.order(new FeedCommand.Hide(Archipelago.patterns("medical.earth.")));
-    earth.add("medical.earth", 3);
-    sea.run(70_000);
-
-    sea.replan(sea.giving("medical.earth", "luna"));
-    sea.found("luna").add("medical.earth", 3);
-    sea.run(260_000);
-    Name host = Name.of("host1.medical.earth");
-    assertThat(Lookup.answer(mars.zones(), host, Type.A, sea.now()).status())
-        .as("hidden-moved-to-a-new-island")
-        .isNotEqualTo(Status.OK);
   }
 
   private static void replaceRecord(Island island, Name apex) {

@@ -1,0 +1,185 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.dns.Name;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
+import interisland.federation.Federation;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** A zone's new origin has not got its suffix straight from the island that hid it. */
+class EarlierIslandsTest {
+  private static final String SUFFIX = "lab.earth.";
+  private static final String VAULT = "vault.lab.earth.";
+  private static final String OPEN = "open.lab.earth.";
+
+  private final Archipelago sea =
+      new Archipelago("earth-luna", "earth-mars", "earth-io", "luna-mars", "luna-io", "io-mars");
+  private final Island earth = sea.found("earth");
+  private final Island mars = sea.found("mars", "*.earth.");
+  private final List<StreamMessage> late = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuffixMovesTwiceBeforeItsFirstIslandIsHeard(boolean addedOnTheWay) {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io", "*.earth.");
+    hideAndCutOffEarth();
+    move(SUFFIX, "luna");
+    if (addedOnTheWay) {
+      luna.add(VAULT, 3);
+      sea.run(70_000);
+    }
+    move(SUFFIX, "io");
+    luna.restart();
+    requireVetted(io);
+  }
+
+  @Test
+  void itComesBackToTheSecond() {
+    Island luna = sea.found("luna");
+    sea.found("io");
+    hideAndCutOffEarth();
+    List.of("luna", "io", "luna", "io", "luna").forEach(heir -> move(SUFFIX, heir));
+    requireVetted(luna);
+  }
+
+  @Test
+  void aPartOfItMovesOn() {
+    sea.found("luna");
+    Island io = sea.found("io");
+    hideAndCutOffEarth();
+    move(SUFFIX, "luna");
+    move(VAULT, "io");
+    move(OPEN, "io");
+    requireVetted(io);
+  }
+
+  @Test
+  void islandsThatNameEachOtherAreAskedOnlyOnce() {
+    sea.found("luna");
+    Island io = sea.found("io");
+    hideAndCutOffEarth();
+    sea.network.lost = sent -> late.add(sent);
+    List.of("luna", "earth", "luna", "io").forEach(heir -> move(SUFFIX, heir));
+    hearEarth();
+    io.add(OPEN, 3);
+    sea.awaitEqual(OPEN, io, mars);
+    assertThat(io.feeds.isHidden(Name.of(VAULT))).isTrue();
+    int before = sea.network.sent.size();
+    sea.run(600_000);
+    assertThat(sea.network.sent.stream().skip(before))
+        .filteredOn(sent -> sent.channel() == Transport.Channel.CONTROL)
+        .noneMatch(sent -> Control.decode(sent.bytes()).body() instanceof Control.Gained);
+  }
+
+  @Test
+  void anIslandJoinsWithTheSuffix() {
+    hideAndCutOffEarth();
+    requireVetted(join());
+  }
+
+  @Test
+  void oneThatIsFormedWithTheFederationWaitsForNobody() {
+    hideAndCutOffEarth();
+    move(SUFFIX, "luna");
+    Island luna = sea.found("luna");
+    luna.add(OPEN, 3);
+    sea.awaitEqual(OPEN, luna, mars);
+  }
+
+  @Test
+  @KnownBug("hidden-moved-to-a-new-island")
+  void anIslandJoinsWithTheSuffixOfOneThatHasNoneAboveIt() {
+    Island io = sea.found("io");
+    move(SUFFIX, "io");
+    io.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    join().add(VAULT, 3);
+    sea.run(260_000);
+    assertThat(atMars(VAULT)).as("hidden-moved-to-a-new-island").isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  @KnownBug("two-moves-heard-as-one")
+  void theLastIslandNeverHearsOfTheSecond() {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io");
+    var first = new DirectoryCommand.Replace(sea.giving(SUFFIX, "luna"));
+    List.of(earth, luna, mars).forEach(island -> island.order(first));
+    sea.run(70_000);
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    move(SUFFIX, "io");
+    io.add(VAULT, 3);
+    sea.run(260_000);
+    assertThat(atMars(VAULT)).as("two-moves-heard-as-one").isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  @KnownBug("hidden-moved-unheard")
+  void noOtherIslandLearnsTheApexOfAZoneThatIsHeldBack() {
+    Island luna = sea.found("luna");
+    hideAndCutOffEarth();
+    move(SUFFIX, "luna");
+    luna.add(SUFFIX, 3);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(SUFFIX)));
+    luna.add(VAULT, 3);
+    sea.run(70_000);
+    assertThat(mars.zone(VAULT)).as("hidden-moved-unheard").isNull();
+  }
+
+  /** Luna is formed from an export, which has the version of the order that added it. */
+  private Island join() {
+    move(SUFFIX, "luna");
+    Map<String, Long> versions = Map.of("party luna", sea.now());
+    sea.federation = new Federation(sea.federation.parties(), sea.federation.contacts(), versions);
+    return sea.found("luna");
+  }
+
+  private void hideAndCutOffEarth() {
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    earth.add(VAULT, 3);
+    sea.run(70_000);
+    sea.network.lost = sent -> sent.from().equals("earth") && late.add(sent);
+  }
+
+  private void move(String suffix, String heir) {
+    sea.replan(sea.giving(suffix, heir));
+    sea.run(70_000);
+  }
+
+  private void hearEarth() {
+    sea.network.lost = _ -> false;
+    late.stream()
+        .filter(sent -> sea.islands.containsKey(sent.to()))
+        .forEach(sent -> sea.islands.get(sent.to()).post.receive(sent));
+  }
+
+  private void requireVetted(Island heir) {
+    heir.add(VAULT, 3);
+    heir.add(OPEN, 3);
+    assertThat(sea.scheduler.runUntil(() -> atMars(VAULT) == Status.OK, 900_000)).isFalse();
+    assertThat(atMars(OPEN)).isEqualTo(Status.MISS);
+    heir.restart();
+    hearEarth();
+    assertThat(sea.scheduler.runUntil(() -> atMars(VAULT) == Status.OK, 130_000)).isFalse();
+    assertThat(heir.feeds.isHidden(Name.of(VAULT))).isTrue();
+    sea.awaitEqual(OPEN, heir, mars);
+    assertThat(heir.alarms()).noneMatch(alarm -> alarm.startsWith("hiding-unheard"));
+  }
+
+  private Status atMars(String apex) {
+    return Lookup.answer(mars.zones(), Name.of("host1." + apex), Type.A, sea.now()).status();
+  }
+}

@@ -1,0 +1,142 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.external.resolver.Outside;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Server;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.Partials;
+import interisland.zone.Verdict;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Luna's resolver sees the names under a suffix from Earth, which Luna has yet to hear. */
+class MovedResolverTest {
+  private static final String SUFFIX = "lab.earth.";
+  private static final Name SECRET = Name.of("db.vault.lab.earth.");
+  private static final Name OPEN = Name.of("www.lab.earth.");
+
+  private final Archipelago sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+  private final Island earth = sea.found("earth");
+  private final Island luna = sea.found("luna");
+  private final Island mars = sea.found("mars");
+  private final Partials asking = mars.addPartials();
+  private final List<StreamMessage> late = new ArrayList<>();
+
+  MovedResolverTest() {
+    luna.replica.state.add(
+        new Outside(
+            luna.replica.state,
+            luna.ledger,
+            luna.addPartials(),
+            () -> sea.federation,
+            luna.feeds::infoChanged));
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("vault.lab.earth.")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheNamesThatEarthDidNotHideLeaveOnceItIsHeard(boolean listedByEarth) {
+    if (listedByEarth) {
+      earth.add(SUFFIX, 3);
+    }
+    moveUnheard();
+    requireOnlyTheOpenNameOnceHeard();
+  }
+
+  @Test
+  void anOrderEndsTheWait() {
+    moveUnheard();
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(SUFFIX)));
+    sea.run(5000);
+    resolve(OPEN);
+    assertThat(atMars(OPEN)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void soDoesTheZonesRemoval() {
+    moveUnheard();
+    luna.order(new OutsideCommand.Close(Name.of(SUFFIX)));
+    sea.run(5000);
+    assertThat(luna.alarms()).noneMatch(alarm -> alarm.startsWith("hiding-unheard"));
+  }
+
+  @Test
+  void aResolversZoneAboveWaitsToo() {
+    sea.replan(sea.giving(SUFFIX, "earth"));
+    sea.replan(sea.giving("earth.", "luna"));
+    earth.replica.entry(() -> earth.remove(Name.of("earth.")));
+    open("earth.");
+    cutAndMove();
+    requireMisses();
+    requireOnlyTheOpenNameOnceHeard();
+  }
+
+  private void moveUnheard() {
+    cutAndMove();
+    open(SUFFIX);
+    requireMisses();
+  }
+
+  private void cutAndMove() {
+    sea.run(70_000);
+    sea.network.lost =
+        sent -> sent.from().equals("earth") && sent.to().equals("luna") && late.add(sent);
+    sea.replan(sea.giving(SUFFIX, "luna"));
+    sea.run(1_000_000);
+  }
+
+  private void open(String apex) {
+    Server server = new Server("192.0.2.53", 53, null);
+    luna.order(
+        new OutsideCommand.Open(
+            new WayOut(Name.of(apex), server, Archipelago.BOUND_MS, 60, 100, List.of())));
+  }
+
+  private void requireMisses() {
+    luna.order(new OutsideCommand.Preload(List.of(SECRET, OPEN)));
+    ask();
+    assertThat(List.of(atMars(SECRET), atMars(OPEN))).containsOnly(Status.MISS);
+  }
+
+  private void requireOnlyTheOpenNameOnceHeard() {
+    sea.network.lost = _ -> false;
+    late.forEach(sent -> sea.islands.get(sent.to()).post.receive(sent));
+    ask();
+    assertThat(atMars(SECRET)).isEqualTo(Status.NXDOMAIN);
+    assertThat(atMars(OPEN)).isEqualTo(Status.OK);
+  }
+
+  /** The first round only has Luna's list followed. */
+  private void ask() {
+    for (int round = 0; round < 2; round++) {
+      for (Name name : List.of(SECRET, OPEN)) {
+        mars.replica.entry(() -> asking.want(name, Type.A, false));
+        sea.run(5000);
+        resolve(name);
+      }
+    }
+  }
+
+  private void resolve(Name name) {
+    Rr address = new Rr(name, Type.A, 300, new byte[] {10, 0, 0, 1});
+    Verdict verdict = new Verdict(Verdict.Kind.EXISTS, List.of(address), List.of());
+    luna.order(new OutsideCommand.Resolved(luna.zones().enclosing(name).apex(), name, verdict));
+    sea.run(5000);
+  }
+
+  private Status atMars(Name name) {
+    return Lookup.answer(mars.zones(), name, Type.A, sea.now()).status();
+  }
+}
