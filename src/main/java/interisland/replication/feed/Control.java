@@ -33,6 +33,8 @@ record Control(String origin, long session, Body body) {
   private static final int SHOWN = 13;
   private static final int GAINED = 14;
   private static final int CEDED = 15;
+  private static final int FORGOTTEN = 16;
+  private static final int WITHDRAWN = 17;
 
   /** What is said. */
   sealed interface Body {
@@ -40,6 +42,7 @@ record Control(String origin, long session, Body body) {
     default int format() {
       return switch (this) {
         case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _, Gained _, Ceded _ -> 4;
+        case Forgotten _, Withdrawn _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -110,6 +113,12 @@ record Control(String origin, long session, Body body) {
    * @param unheard the islands that had them earlier, whose word it still lacks
    */
   record Ceded(List<ZonePattern> suffixes, List<Former> unheard) implements Body {}
+
+  /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
+  record Forgotten(List<ZonePattern> apexes) implements Body {}
+
+  /** From the origin, in no session: it hides these of them. */
+  record Withdrawn(List<ZonePattern> apexes) implements Body {}
 
   /** An island that once had a suffix. */
   record Former(Name suffix, String island) {}
@@ -220,6 +229,8 @@ record Control(String origin, long session, Body body) {
         shown.serials().forEach((apex, serial) -> table.sized(apex.wire()).u32(serial));
         table.u8(shown.more() ? 1 : 0);
       }
+      case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
+      case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -277,6 +288,8 @@ record Control(String origin, long session, Body body) {
         }
         yield new Shown(epoch, serials, in.u8() == 1);
       }
+      case FORGOTTEN -> new Forgotten(patterns(in));
+      case WITHDRAWN -> new Withdrawn(patterns(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> throw new MalformedException("a feed control message of an unknown kind");

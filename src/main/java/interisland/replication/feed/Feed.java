@@ -186,6 +186,9 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> withdrawn = new TreeSet<>();
 
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    ForgottenZones.@Nullable Question forgottenAsked;
+
     /**
      * Of our own feed: the islands that hold transactions which we have forgotten in this epoch.
      */

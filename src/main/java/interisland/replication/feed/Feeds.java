@@ -549,6 +549,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
     for (Feed feed : registry().takeChanged()) {
       hiding.deliver(feed);
+      new ForgottenZones(context, registry(), replicas).ask(feed);
       new Remnants(context, replicas).review(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {

@@ -187,6 +187,8 @@ final class Sessions implements Transport.Reader {
       case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
       case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained.suffixes());
       case Control.Ceded ceded -> hiding.ceded(from, ceded);
+      case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
+      case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
@@ -235,6 +237,10 @@ final class Sessions implements Transport.Reader {
       }
       listener.formedAgain();
     }
+  }
+
+  private ForgottenZones forgotten() {
+    return new ForgottenZones(context, registry.get(), replicas);
   }
 
   private void stoodIn(String from, String origin, long notice) {

@@ -1,0 +1,61 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/**
+ * Finds out whether an origin has hidden a zone that it forgot when it went back. Its list lacks
+ * the zone either way, so an island that keeps a replica asks whenever the origin's {@link
+ * HidingNote} changes. It acts from format 4, while a command is applied.
+ */
+record ForgottenZones(Context context, Registry registry, Replicas replicas) {
+  /** What an origin was last asked. A new session may mean that it has lost the question. */
+  record Question(long session, long noteTime, List<Name> apexes) {}
+
+  void ask(Feed feed) {
+    Feed.State state = feed.state;
+    if (state.note == null || state.intake != null) {
+      return;
+    }
+    List<Name> shown =
+        state.forkedPartials.stream()
+            .filter(apex -> feed.keepsUnlisted(apex) && !state.withdrawn.contains(apex))
+            .toList();
+    Question question =
+        shown.isEmpty() ? null : new Question(state.session, state.note.time(), shown);
+    if (question != null && !question.equals(state.forgottenAsked)) {
+      shown.stream()
+          .map(ZonePattern::new)
+          .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
+          .map(some -> new Control(feed.origin, 0, new Control.Forgotten(some)))
+          .forEach(message -> context.send(feed.origin, message));
+    }
+    state.forgottenAsked = question;
+  }
+
+  void answer(String island, List<ZonePattern> apexes) {
+    List<ZonePattern> hidden =
+        apexes.stream().filter(each -> registry.isHidden(each.name())).toList();
+    if (!hidden.isEmpty()) {
+      context.send(island, new Control(context.island(), 0, new Control.Withdrawn(hidden)));
+    }
+  }
+
+  /** A whole replica may be the only copy of its changes, so it is kept until an adoption. */
+  void withdraw(String origin, List<ZonePattern> apexes) {
+    Feed feed = registry.find(origin);
+    for (ZonePattern pattern : apexes) {
+      Name apex = pattern.name();
+      if (feed == null || !feed.keepsUnlisted(apex)) {
+        continue;
+      }
+      if (feed.isSetAside(apex)) {
+        replicas.withdraw(feed, apex);
+      } else {
+        replicas.remove(feed, apex);
+      }
+    }
+  }
+}
