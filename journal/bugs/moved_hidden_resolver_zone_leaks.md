@@ -13,4 +13,5 @@ For the same reason a resolver's zone above the suffix tells no name under it un
 
 **Cost.** A public zone from a resolver misses at other islands after a move, until the old island is heard or `publish` is given. The wait of a zone above raises no alarm, and ends only with the answer or the old island's removal.
 
-**A lead.** By reading, the wait after a restore still covers only whole zones.
+**The same mistake after a restore.** [That wait](restore_publishes_hidden_zone.md) also covered only whole zones, so a resolver's names left before the island knew what it had hidden. It now covers both, as `aRestoreHoldsItBackUntilNoEarlierFollowerIsAwaited` demands.
+The cost is that a restored way out answers other islands only once an earlier follower is heard.

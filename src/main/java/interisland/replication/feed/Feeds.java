@@ -345,10 +345,7 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public boolean isHidingInDoubt(Name apex) {
     Feed own = registry().feeds.get(context.island());
-    Zone zone = context.zone(apex);
-    return own != null
-        && ((own.state.inDoubt && zone != null && zone.whole())
-            || own.state.unvetted.contains(apex));
+    return own != null && (own.state.inDoubt || own.state.unvetted.contains(apex));
   }
 
   /**

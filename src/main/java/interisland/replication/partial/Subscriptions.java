@@ -260,7 +260,7 @@ final class Subscriptions implements Ledger.Listener {
   /** Answers the requests that waited, if this is an own zone that is shown again. */
   void released(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (replica.format() > 2 && zone != null && zone.whole() && isOffered(zone)) {
+    if (zone != null && replica.format() > (zone.whole() ? 2 : 3) && isOffered(zone)) {
       replaced(apex, false);
     }
   }

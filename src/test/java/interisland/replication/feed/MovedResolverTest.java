@@ -83,6 +83,27 @@ class MovedResolverTest {
     requireOnlyTheOpenNameOnceHeard();
   }
 
+  @Test
+  void aRestoreHoldsItBackUntilNoEarlierFollowerIsAwaited() {
+    Name name = Name.of("db.lab.luna.");
+    open("lab.luna.");
+    earth.order(new FeedCommand.Subscribe(Archipelago.patterns("luna.")));
+    sea.run(70_000);
+    sea.network.lost = sent -> sent.from().equals("earth");
+    luna.replica.state.found(luna.replica.state.epoch() + 1, sea.now());
+    luna.replica.entry(
+        () -> {
+          luna.feeds.restoring();
+          luna.feeds.restored();
+        });
+    luna.order(new OutsideCommand.Preload(List.of(name)));
+    ask(name);
+    assertThat(atMars(name)).isEqualTo(Status.MISS);
+    luna.order(new FeedCommand.Dismiss("earth"));
+    sea.run(70_000);
+    assertThat(atMars(name)).isEqualTo(Status.OK);
+  }
+
   private void moveUnheard() {
     cutAndMove();
     open(SUFFIX);
@@ -106,22 +127,22 @@ class MovedResolverTest {
 
   private void requireMisses() {
     luna.order(new OutsideCommand.Preload(List.of(SECRET, OPEN)));
-    ask();
+    ask(SECRET, OPEN);
     assertThat(List.of(atMars(SECRET), atMars(OPEN))).containsOnly(Status.MISS);
   }
 
   private void requireOnlyTheOpenNameOnceHeard() {
     sea.network.lost = _ -> false;
     late.forEach(sent -> sea.islands.get(sent.to()).post.receive(sent));
-    ask();
+    ask(SECRET, OPEN);
     assertThat(atMars(SECRET)).isEqualTo(Status.NXDOMAIN);
     assertThat(atMars(OPEN)).isEqualTo(Status.OK);
   }
 
   /** The first round only has Luna's list followed. */
-  private void ask() {
+  private void ask(Name... names) {
     for (int round = 0; round < 2; round++) {
-      for (Name name : List.of(SECRET, OPEN)) {
+      for (Name name : names) {
         mars.replica.entry(() -> asking.want(name, Type.A, false));
         sea.run(5000);
         resolve(name);
