@@ -33,6 +33,8 @@ record Control(String origin, long session, Body body) {
   private static final int SHOWN = 13;
   private static final int GAINED = 14;
   private static final int CEDED = 15;
+  private static final int FORGOTTEN = 16;
+  private static final int WITHDRAWN = 17;
 
   /** What is said. */
   sealed interface Body {
@@ -40,6 +42,7 @@ record Control(String origin, long session, Body body) {
     default int format() {
       return switch (this) {
         case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _, Gained _, Ceded _ -> 4;
+        case Forgotten _, Withdrawn _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -104,8 +107,21 @@ record Control(String origin, long session, Body body) {
   /** To the old island of these suffixes, in no session: asks which zones it hid under them. */
   record Gained(List<ZonePattern> suffixes) implements Body {}
 
-  /** From their old island, in no session: it has named every zone that it hid under them. */
-  record Ceded(List<ZonePattern> suffixes) implements Body {}
+  /**
+   * From their old island, in no session: it has named every zone that it hid under them.
+   *
+   * @param unheard the islands that had them earlier, whose word it still lacks
+   */
+  record Ceded(List<ZonePattern> suffixes, List<Former> unheard) implements Body {}
+
+  /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
+  record Forgotten(List<ZonePattern> apexes) implements Body {}
+
+  /** From the origin, in no session: it hides these of them. */
+  record Withdrawn(List<ZonePattern> apexes) implements Body {}
+
+  /** An island that once had a suffix. */
+  record Former(Name suffix, String island) {}
 
   /**
    * To an origin that has begun this epoch, in no session: the serials that are held from before.
@@ -203,12 +219,18 @@ record Control(String origin, long session, Body body) {
       case Note note -> table.u8(NOTE).varint(note.time()).sized(note.sealed());
       case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
       case Gained gained -> write(table.u8(GAINED), gained.suffixes());
-      case Ceded ceded -> write(table.u8(CEDED), ceded.suffixes());
+      case Ceded ceded -> {
+        write(table.u8(CEDED), ceded.suffixes());
+        table.varint(ceded.unheard().size());
+        ceded.unheard().forEach(each -> table.sized(each.suffix().wire()).text(each.island()));
+      }
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
         shown.serials().forEach((apex, serial) -> table.sized(apex.wire()).u32(serial));
         table.u8(shown.more() ? 1 : 0);
       }
+      case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
+      case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -253,7 +275,11 @@ record Control(String origin, long session, Body body) {
       case NOTE -> new Note(in.varint(), in.sized());
       case HIDDEN -> new Hidden(patterns(in));
       case GAINED -> new Gained(patterns(in));
-      case CEDED -> new Ceded(patterns(in));
+      case CEDED ->
+          new Ceded(
+              patterns(in),
+              Packing.list(
+                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())));
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, Integer> serials = new TreeMap<>();
@@ -262,6 +288,8 @@ record Control(String origin, long session, Body body) {
         }
         yield new Shown(epoch, serials, in.u8() == 1);
       }
+      case FORGOTTEN -> new Forgotten(patterns(in));
+      case WITHDRAWN -> new Withdrawn(patterns(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> throw new MalformedException("a feed control message of an unknown kind");
