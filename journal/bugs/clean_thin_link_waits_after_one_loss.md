@@ -6,7 +6,7 @@ Script: `clean_thin_link_waits_after_one_loss`. Found by the independent check o
 
 **Cause.** A clean hop leaves a lone packet to spare repair, which gets only 0.3% of the link: one copy in 45 s there.
 
-**Fix.** A hop is clean only if that share carries four full packets in a round trip. The script's miss takes 10.5 s again.
+**Fix.** A hop is clean only if that share carries four full packets in a round trip. The script's miss takes 10.5 s again. Later [the rule for clean hops was taken out](first_burst_costs_round_trip.md), and this one with it.
 
 **Test.** `CleanHopTest.aLossOnAThinHopCostsNoRoundTrip`, which fails without the fix. Four earlier forms gave the same result with and without it, as the other island had never sent spare repair, so the hop was never clean.
 

@@ -1,29 +1,23 @@
-# One miss sent hundreds of bundles
+# One miss sends hundreds of bundles
 
-Script: `quiet_link_cost` (K95, K135). Found by the independent check of an earlier version.
+**Open.** Script: `quiet_link_cost` (K95, K135). Found by the independent check of an earlier version.
 
-**How it showed.** On a link of 5 s each way that lost nothing, one miss sent 285 bundles out and 512 back. Idle, the link carried 16 MB a day.
+**How it shows.** On a link of 5 s each way that loses nothing, one miss sends 285 bundles out and 512 back. Idle, the link carries 16 MB a day.
+The request itself is one of those bundles. The others repair it, report it and acknowledge it.
 
-**Cause.** Each request and reply was followed by 192 repairs, against a burst that the link had never shown. Spare repair treated each lone packet as five, and each report went four times.
+**Cause.** Each request and reply is followed by 192 repairs, against a burst. Spare repair treats each lone packet as five, and each report goes four times.
 
-**Fix.** `LossRecord` counts the packets that have arrived in a row. With one for each 5 s of the round trip, and no loss, a long hop is clean. It then sends a lone packet no repairs, spare repair at the least rate that
-makes good a cut within half as long again, and each report once, with a second when spare repair asks. Up to four packets are repeated plainly, as the code needs a few repairs more than it restores. Any loss brings the old repair back for 4,096 packets. No frame changes.
+**Tried, and taken out.** A hop that had shown no loss sent a lone packet only a few plain copies. The script then found 27 bundles out, 28 back and 3 MB a day.
+But [that hop's first burst cost a round trip](first_burst_costs_round_trip.md), and so did [one loss on a thin link](clean_thin_link_waits_after_one_loss.md).
 
-The script now finds 27 bundles out, 28 back and 3 MB a day. Those include acknowledgements, reports, and two heartbeats of the partial replica. `idle_link` is current after 91 s, and eight cases of `bench/cuts` gave the same times and bytes as before, with two seeds each.
+**Why both cannot hold.** A sender hears nothing for a round trip, so what it sends until then cannot depend on what was lost.
 
-**Tests.** `CleanHopTest` counts every datagram. A request, its reply and their acknowledgements take 34 at 5 light seconds, and 77 at 240; without the fix, 518 and 759. Its other cases guard cuts, a first loss and a lost report.
-For K135, `CatchUpTest.ordinaryLossCostsNoRoundTrip` now also bounds all bytes, spare repair included: 193 MB follow a backlog of 13 MB. The other tests' limits still leave spare repair out.
-
-**What cannot be had.** A sender hears nothing for a round trip, so what it sends until then cannot depend on what was lost.
-
+- A link that loses bursts of 50 datagrams, as the emulator's and the tests' links do, looks like one that loses nothing until its first burst. On both, the sender has the same history, and sends the same datagrams.
+  The script allows 32 of them. A burst of 50 takes them all, and the request then waits for a round trip. To outlive it, the sender must send over 50 on the link that loses nothing too.
+- The same holds for the idle link. A hop cannot read what it carries, so a heartbeat is repaired as a lone update is. At the 5 MB a day that the script allows, such an update did not outlive a burst of 8.
 - A request that leaves in one datagram is lost in any cut that covers it. For a cut of c to cost at most 1.5 c, copies must leave at ages that grow by no more than half: 4 or 5 at 5 light seconds, and 18 at 22 light minutes.
-  So "one request bundle" holds for the request, and cannot hold for the datagrams that repair it.
-- A link that loses bursts of 50 datagrams looks clean until its first. No sender of under 32 datagrams outlives that burst. So a clean hop's first long burst can now cost a round trip, as it did not before.
-  After n clean packets the chance is about 1 in n, which is why n grows with the round trip.
 
-**Cost.** That first burst. A hop at 22 light minutes needs 528 packets, or nine idle hours, to count as clean, and does so anew after each change of leader or restart. Until then, and for 4,096 packets after any loss or short cut, a miss sends hundreds of repairs as before.
-Where heartbeats overlap in flight, an idle link still carries far more than 5 MB a day.
+So "one request bundle" holds for the request, and cannot hold for the datagrams that repair it. A host's wait was put before the link's spare capacity.
 
-**Wrong guess.** The least rate was first used for the code too. Eight requests that were lost in a cut of two minutes were then not all there a minute after it. The code now gets the rate of two packets more.
-
-**An independent check reports:** "through a delaying proxy at 5 s each way I dropped one request, dropped a burst of 8, and cut for 0.3 to 8 s, at 9.6 kbit/s to 2 Mbit/s and with 0.3.0 at either end; one loss on a thin link is a FIND, the burst of 8 took 25.6 s against 10.3 s (the recorded cost), and mid-contact cuts at 2 Mbit/s cost no round trip."
+**Tests.** Three cases of `CleanHopTest` count every datagram, and are expected to fail. A request, its reply and their acknowledgements take 518 at 5 light seconds, and 759 at 240.
+For K135, `CatchUpTest.ordinaryLossCostsNoRoundTrip` bounds all bytes, spare repair included: 193 MB follow a backlog of 13 MB. The other tests' limits leave spare repair out.

@@ -78,10 +78,8 @@ final class HopReceiver {
   /**
    * A party that is full reports only what it has newly kept, and answers no probe. So its
    * neighbours find it silent, and take another way if they have one.
-   *
-   * @param clean whether the link that carries reports has shown no loss
    */
-  @Nullable Frame next(Window window, Timing timing, long now, boolean clean) {
+  @Nullable Frame next(Window window, Timing timing, long now) {
     interval =
         Math.max(
             Math.max(
@@ -91,7 +89,7 @@ final class HopReceiver {
     for (InboundSession session : sessions.values()) {
       if (session.reportDue(now, interval, timing.isShort())
           && (session.hasNews() || !full.getAsBoolean())) {
-        Frame.Report report = session.report(now, timing.isShort() || clean);
+        Frame.Report report = session.report(now, timing.isShort());
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
         return report;
       }

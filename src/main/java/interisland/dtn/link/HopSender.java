@@ -85,7 +85,6 @@ final class HopSender implements OutboundSession.Outcomes {
   private long probedAt;
   private long resent;
   private boolean silent;
-  private boolean clean;
   private boolean behind;
   private boolean lastWasUncoded;
 
@@ -151,13 +150,7 @@ final class HopSender implements OutboundSession.Outcomes {
    * @param relied whether the neighbour is known to read spare repair, and there may be enough
    */
   @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
-    boolean spared = relied && takesSpare(window, timing);
-    redundancy.relyOnSpare(spared);
-    clean =
-        spared
-            && !silent
-            && shown.isClean(timing.roundTrip())
-            && SpareSchedule.coversFew(window, timing.roundTrip());
+    redundancy.relyOnSpare(relied && takesSpare(window, timing));
     if (window.startMs() != contactStart) {
       contactStart = window.startMs();
       redundancy.contactOpened();
@@ -238,7 +231,7 @@ final class HopSender implements OutboundSession.Outcomes {
    */
   Frame.@Nullable Spare spare(Window window, Timing timing, double share) {
     if (!takesSpare(window, timing)
-        || !schedule.isDue(window, share, timing.clock().speed(), clean)
+        || !schedule.isDue(window, share, timing.clock().speed())
         || unconfirmed() == 0) {
       return null;
     }
@@ -254,10 +247,7 @@ final class HopSender implements OutboundSession.Outcomes {
     for (OutboundSession session : sessions.values()) {
       if (turn < before + session.unconfirmed()) {
         session.recall(custody);
-        boolean plain = clean && schedule.isFew();
-        return plain || turn < before + session.uncoded()
-            ? session.repeat(custody, plain)
-            : session.spare(window);
+        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
       }
       before += session.unconfirmed();
     }
@@ -321,11 +311,6 @@ final class HopSender implements OutboundSession.Outcomes {
 
   double loss() {
     return redundancy.loss();
-  }
-
-  /** Whether the hop has shown no loss, and spare repair is ready for a cut. */
-  boolean isClean() {
-    return clean;
   }
 
   boolean losesMost() {
@@ -392,9 +377,7 @@ final class HopSender implements OutboundSession.Outcomes {
           uncoded.encoder.retireBelow(Ranges.LIMIT);
           return source;
         }
-        // Spare repair would wait behind a backlog.
-        boolean safe = clean && queued() < FEW;
-        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh, safe);
+        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
         return current.send(lane, index.getAsLong(), packet, now);
       }
       released(lane, index.getAsLong(), index.getAsLong() + 1);
@@ -472,7 +455,6 @@ final class HopSender implements OutboundSession.Outcomes {
   @Override
   public void overdue(CustodyQueue lane, long from, long to) {
     resent += to - from;
-    shown.lost();
     backlog.offer(lane, from, to);
   }
 

@@ -21,7 +21,7 @@ final class InboundSession {
 
   private static final int MAX_REPEATS = 160;
 
-  /** A short or clean hop leaves these last repeats out, as spare repair asks for a lost report. */
+  /** On a short hop these last repeats are left out, as spare repair asks for a lost report. */
   private static final int SPARED_REPEATS = 32;
 
   /** And that packets are still being saved is said only after so many intervals. */
@@ -49,10 +49,6 @@ final class InboundSession {
   private int reportsOwed;
   private boolean asked;
   private boolean news;
-
-  /** The last report had news, and is not being repeated. */
-  private boolean toldOnce;
-
   private long askedAt;
   private long savedAllAt;
   private long reportedAt;
@@ -99,7 +95,7 @@ final class InboundSession {
   void spare(Frame.Spare spare, long now, long pauseMs) {
     savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
     activeAt = now;
-    if (!kept.isEmpty() && (toldOnce || Math.abs(now - reportedAt) >= pauseMs)) {
+    if (!kept.isEmpty() && Math.abs(now - reportedAt) >= pauseMs) {
       reportsOwed = Math.max(reportsOwed, 1);
     }
     stripes.repair(spare, kept);
@@ -143,7 +139,7 @@ final class InboundSession {
     return (reportsOwed > 0 || asked || saving) && Math.abs(now - reportedAt) >= pause;
   }
 
-  Frame.Report report(long now, boolean sparing) {
+  Frame.Report report(long now, boolean shortHop) {
     Ranges part = new Ranges();
     kept.within(Math.min(unreported, kept.startOfLast(REPEATED_RUNS)), Ranges.LIMIT)
         .forEach(run -> part.add(run.from(), run.to()));
@@ -151,10 +147,9 @@ final class InboundSession {
     Ranges.read(bytes).runs().forEach(run -> part.remove(run.from(), run.to()));
     boolean advanced = part.first() > unreported;
     unreported = advanced ? part.first() : unreported;
-    int repeats = sparing && reportsOwed <= SPARED_REPEATS ? 0 : reportsOwed - 1;
+    int repeats = shortHop && reportsOwed <= SPARED_REPEATS ? 0 : reportsOwed - 1;
     reportsOwed = Math.max(advanced && !part.isEmpty() ? MIN_REPEATS : 0, repeats);
     asked = false;
-    toldOnce = news && reportsOwed == 0;
     news = advanced && !part.isEmpty();
     reportedAt = now;
     return new Frame.Report(

@@ -11,9 +11,6 @@ final class Neighbour {
   /** Spare repair brings at most so many reports in a round trip. */
   private static final int REPORTS_A_ROUND_TRIP = 16;
 
-  /** And on a clean hop they are this far apart, which is half the least margin for one. */
-  private static final long CLEAN_REPORT_PAUSE_MS = 2000;
-
   /** With less of the link than this, spare repair takes the place of no other. */
   private static final double RELIABLE_SHARE = 0.5;
 
@@ -46,7 +43,12 @@ final class Neighbour {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
       case Frame.Spare spare ->
-          receiver.session(spare.session()).spare(spare, now, reportPauseMs());
+          receiver
+              .session(spare.session())
+              .spare(
+                  spare,
+                  now,
+                  Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
       case Frame.Probe _ -> receiver.probed();
@@ -55,16 +57,10 @@ final class Neighbour {
     }
   }
 
-  private long reportPauseMs() {
-    return Math.max(
-        Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP,
-        sender.isClean() ? CLEAN_REPORT_PAUSE_MS : 0);
-  }
-
   /** What should leave next in this open window, if anything. */
   @Nullable Frame next(Window window, long now, double spareShare) {
     Frame first = outages.next(name);
-    first = first != null ? first : receiver.next(window, timing, now, sender.isClean());
+    first = first != null ? first : receiver.next(window, timing, now);
     first =
         first != null
             ? first

@@ -234,14 +234,10 @@ final class OutboundSession {
     return span.size() == 0 ? unconfirmed.size() : unconfirmed.count(0, span.start());
   }
 
-  /**
-   * The next symbol in turn, or null if its packet need not go.
-   *
-   * @param any whether all unconfirmed symbols take turns, or only the {@link #uncoded}
-   */
-  Frame.@Nullable Spare repeat(Custody custody, boolean any) {
+  /** The next of the {@link #uncoded} symbols in turn, or null if its packet need not go. */
+  Frame.@Nullable Spare repeat(Custody custody) {
     closeFlight();
-    long below = any || span.size() == 0 ? Ranges.LIMIT : span.start();
+    long below = span.size() == 0 ? Ranges.LIMIT : span.start();
     long next = unconfirmed.firstFrom(repeatAt);
     long sequence = next < below ? next : unconfirmed.first();
     repeatAt = sequence + 1;

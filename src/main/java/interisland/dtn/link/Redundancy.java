@@ -3,8 +3,7 @@ package interisland.dtn.link;
 /**
  * How much repair goes to one neighbour: a share of all traffic, which follows the loss reported,
  * and a tail in a lull, which covers the last symbols when no more follow to do so. A short flow
- * gets neither where {@link SpareSchedule spare repair} will follow it, unless a host waits for it
- * on a hop that may be lossy.
+ * gets neither where {@link SpareSchedule spare repair} will follow it, unless a host waits.
  */
 final class Redundancy {
   /** Assumed as each contact opens, since reports take a round trip. */
@@ -87,16 +86,13 @@ final class Redundancy {
     filledAt = now;
   }
 
-  /**
-   * @param safe whether spare repair is enough even for a packet that a host waits for
-   */
-  void sourceSent(long now, Packet packet, long roundTripMs, boolean fresh, boolean safe) {
+  void sourceSent(long now, Packet packet, long roundTripMs, boolean fresh) {
     recentSources[(int) (sources++ % LULL_SYMBOLS)] = now;
     lastSourceAt = now;
     spares = 0;
     flowingSince = idle ? now : flowingSince;
     idle = false;
-    if (spared && (safe || !packet.awaited()) && Math.abs(now - flowingSince) < SHORT_FLOW_MS) {
+    if (spared && !packet.awaited() && Math.abs(now - flowingSince) < SHORT_FLOW_MS) {
       return;
     }
     owed += share();

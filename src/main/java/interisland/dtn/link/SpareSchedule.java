@@ -11,10 +11,7 @@ import java.util.Deque;
  * Only time in contact counts.
  */
 final class SpareSchedule {
-  /** Making good a cut within half as long again takes 1 / ln 1.5. */
-  private static final double LEAST_EFFORT = 2.5;
-
-  /** With a margin for loss. */
+  /** Making good a loss within half as long again takes 1 / ln 1.5 = 2.5, and then a margin. */
   private static final double EFFORT = 4;
 
   private static final long MARK_MS = 1000;
@@ -48,11 +45,6 @@ final class SpareSchedule {
   private double perMs;
   private double owed;
   private int packetBytes = BundleFraming.MAX_PACKET_BYTES;
-
-  /** Whether the link is wide enough to repeat a few packets within a round trip. */
-  static boolean coversFew(Window window, long roundTripMs) {
-    return window.sendingMs(FEW * Packet.MAX_BYTES) <= SHARE_FOR_FEW * roundTripMs;
-  }
 
   /** Call it while the window is open, before all else. */
   void passTime(Window window, long now, double speed) {
@@ -89,22 +81,15 @@ final class SpareSchedule {
 
   /**
    * @param share the most of the link that spare repair may take
-   * @param clean whether the hop has shown no loss, so that few packets need no margin
    */
-  boolean isDue(Window window, double share, double speed, boolean clean) {
+  boolean isDue(Window window, double share, double speed) {
     if (inContact >= reckonAt) {
       reckonAt = inContact + RECKON_MS;
       double link = window.bitsPerSecond() / 8000.0 / packetBytes;
-      double forFew = clean ? rate(LEAST_EFFORT, isFew() ? 0 : FEW / 2) : rate(EFFORT, FEW);
-      double wanted = Math.max(rate(EFFORT, -FEW), Math.min(forFew, SHARE_FOR_FEW * link));
+      double wanted = Math.max(rate(-FEW), Math.min(rate(FEW), SHARE_FOR_FEW * link));
       perMs = Math.min(wanted, Math.min(share * link, MAX_PER_REAL_MS / speed));
     }
     return owed >= 1;
-  }
-
-  /** Whether so little is unconfirmed that plain repeats do better than the code. */
-  boolean isFew() {
-    return marks.isEmpty() || packets - marks.getFirst().before() <= FEW;
   }
 
   /** Mission time until the next is due, if nothing changes. */
@@ -119,11 +104,11 @@ final class SpareSchedule {
     packetBytes = bytes;
   }
 
-  private double rate(double effort, int extra) {
+  private double rate(int extra) {
     double most = 0;
     for (Mark mark : marks) {
       long age = inContact - Math.min(mark.at(), silentSince) + HEAD_START_MS;
-      most = Math.max(most, effort * (packets - mark.before() + extra) / age);
+      most = Math.max(most, EFFORT * (packets - mark.before() + extra) / age);
     }
     return most;
   }

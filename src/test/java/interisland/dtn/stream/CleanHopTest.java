@@ -6,6 +6,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import org.junit.jupiter.api.Test;
@@ -22,9 +23,19 @@ class CleanHopTest {
   private long lightMs;
   private long bitsPerSecond = 2_000_000;
 
-  @ParameterizedTest
-  @CsvSource({"5, 4, 40", "240, 120, 100"})
-  void aRequestAndItsReplyTakeFewDatagrams(long lightS, int heartbeats, int limit) {
+  @Test
+  @KnownBug("quiet_link_cost")
+  void aRequestAndItsReplyTakeFewDatagrams() {
+    takeFewerDatagramsThan(40, 5, 4);
+  }
+
+  @Test
+  @KnownBug("quiet_link_cost")
+  void soTheyDoOnAVeryLongHop() {
+    takeFewerDatagramsThan(100, 240, 120);
+  }
+
+  private void takeFewerDatagramsThan(int limit, long lightS, int heartbeats) {
     open(lightS, heartbeats);
     space.recording = true;
 
@@ -33,16 +44,17 @@ class CleanHopTest {
     space.run(HOUR);
 
     assertThat(a.read("b", Channel.REPLY)).isOne();
-    assertThat(space.recorded.size()).as("both ways, with acknowledgements").isLessThan(limit);
+    assertThat(space.recorded.size()).as("quiet_link_cost").isLessThan(limit);
   }
 
   @Test
+  @KnownBug("quiet_link_cost")
   void aHeartbeatAMinuteTakesUnderFiveMegabytesADay() {
     open(5, 4);
     long before = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
     beat(60);
     long after = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
-    assertThat(24 * (after - before)).isLessThan(5_000_000);
+    assertThat(24 * (after - before)).as("quiet_link_cost").isLessThan(5_000_000);
   }
 
   @ParameterizedTest
@@ -64,6 +76,24 @@ class CleanHopTest {
     there.down = false;
     long within = lightMs + cutS * SECOND + 2 * SECOND;
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == requests, within)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 4, REQUEST, 8",
+    "5, 4, REPLY, 50",
+    "5, 4, REQUEST, 100",
+    "5, 4, DELTA, 8",
+    "240, 120, REQUEST, 50",
+    "240, 120, DELTA, 20",
+    "1320, 600, REPLY, 100"
+  })
+  void itsFirstBurstCostsNoRoundTrip(long lightS, int heartbeats, Channel channel, int burst) {
+    open(lightS, heartbeats);
+    int read = b.read("a", channel);
+    lose(there, burst);
+    a.write("b", channel, 1, 60);
+    assertThat(space.runUntil(() -> b.read("a", channel) > read, 2 * lightMs)).isTrue();
   }
 
   @Test
@@ -95,7 +125,7 @@ class CleanHopTest {
   }
 
   @Test
-  void aFewPacketsDoNotShowAVeryLongHopToBeClean() {
+  void aRequestOutlivesABurstSoonAfterTheHopHasOpened() {
     open(240, 20);
     lose(there, 100);
     requestArrivesWithin(2 * SECOND);
