@@ -9,6 +9,6 @@ Found by the independent check of the links' fixes. [The fix for quiet links](qu
 **Fix.** The rule is gone. Every hop sends the repair and the reports that it did in 0.3.0. `LossRecord` now serves only the alarm `link-lossy`.
 
 **Test.** `CleanHopTest.itsFirstBurstCostsNoRoundTrip` loses 8 to 100 datagrams of a request, a reply or a change, at 5, 240 and 1,320 light seconds. All seven cases fail without the fix.
-On real processes, through a proxy that dropped 50 datagrams, a miss took 10.6 s. `idle_link` is current after 93 s.
+On real processes, through a proxy that dropped 50 datagrams, a miss took 25.5 s before the fix and 10.6 s with it. `idle_link` is current after 93 s.
 
 **Cost.** `quiet_link_cost` is open again in full. [Its notes](quiet_link_cost.md) show why no sender can pass both.

@@ -2,7 +2,7 @@
 
 **Open.** Script: `quiet_link_cost` (K95, K135). Found by the independent check of an earlier version.
 
-**How it shows.** On a link of 5 s each way that loses nothing, one miss sends 285 bundles out and 512 back. Idle, the link carries 16 MB a day.
+**How it shows.** On a link of 5 s each way that loses nothing, one miss sends 285 bundles out and 508 back. Idle, the link carries 16 MB a day.
 The request itself is one of those bundles. The others repair it, report it and acknowledge it.
 
 **Cause.** Each request and reply is followed by 192 repairs, against a burst. Spare repair treats each lone packet as five, and each report goes four times.

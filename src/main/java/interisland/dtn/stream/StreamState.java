@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * inbox until its message is whole and next in order. The state loop owns it.
  *
  * <p>Streams belong to a pair of epochs. Before an island has heard the other's it names none, and
- * such fragments stay valid, so first contact needs no round trip. On meeting a later epoch it
+ * such fragments stay valid, so first contact needs no round trip. Only an island that has had an
+ * earlier life refuses them, as it may have read them then. On meeting a later epoch an island
  * starts its streams again, marked as renewed, and those replace any unmarked ones at the receiver.
  */
 final class StreamState {
@@ -291,6 +292,11 @@ final class StreamState {
     them.unansweredSince = 0;
     if (them.owesRestart) {
       announceRestart(them);
+    }
+    if (streamFrame.theirEpoch() == 0 && correspondents.mayHaveForgotten(them)) {
+      // It may be a replay. If not, it comes again once an acknowledgement has named our epoch.
+      them.owesAck = true;
+      return;
     }
     if (streamFrame.theirEpoch() != 0 && streamFrame.theirEpoch() != them.announcedEpoch()) {
       // It was meant for an earlier life of ours, and an acknowledgement tells them of this one.

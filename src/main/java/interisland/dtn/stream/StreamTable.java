@@ -18,6 +18,9 @@ final class StreamTable {
   private static final int OUTBOX = 4;
   private static final int INBOX = 5;
 
+  /** From format 4, an empty row that says that this island was restored or rebuilt. */
+  private static final byte[] RAN_BEFORE = Keyspace.POST.key(11).toBytes();
+
   final SharedBodies bodies;
   private final Replica replica;
   private final Map<String, PeerStreams> all = new TreeMap<>();
@@ -69,6 +72,18 @@ final class StreamTable {
 
   boolean has(String island) {
     return all.containsKey(island);
+  }
+
+  void noteEarlierLife() {
+    if (replica.format() > 3) {
+      replica.store().put(RAN_BEFORE, new byte[0]);
+    }
+  }
+
+  /** Whether we may have read messages of theirs, and have forgotten which. */
+  boolean mayHaveForgotten(PeerStreams them) {
+    return replica.format() > 3
+        && (them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null);
   }
 
   boolean needsAck(PeerStreams them) {

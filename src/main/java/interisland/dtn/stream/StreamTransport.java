@@ -251,10 +251,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   /**
-   * At a restore, once the new epoch has begun: restarts all streams and tells their readers. Told
-   * later, they would repeat whatever they had written in the meantime.
+   * At a restore or a rebuilding, once the new epoch has begun: restarts all streams and tells
+   * their readers. Told later, they would repeat whatever they had written in the meantime.
    */
   public void restored() {
+    correspondents.noteEarlierLife();
     List.copyOf(correspondents.all()).forEach(them -> mail.acknowledge(them.island));
   }
 

@@ -123,6 +123,7 @@ public record Genesis(
               RestoredSerials.note(
                   made.state(), zone.built().apex(), null, Restoration.serial(zone.built()) + leap);
             }
+            made.post().restored();
             made.feeds().restored();
             made.tickets().restored();
             new Endings(made.state(), made.ledger()).leap(leap);

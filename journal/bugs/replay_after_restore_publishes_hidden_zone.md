@@ -1,0 +1,19 @@
+# A replay after a restore published a hidden zone
+
+Found while reading promise G11 against the manual (Z10), which let a rebuilt island be given some early messages again. It was shown in the simulation only.
+
+**How it showed.** Earth hid a zone, and was restored from an earlier backup while Mars, which knew of the order, was cut off. Mars's first datagrams, from before it had ever heard Earth, were then given to Earth again.
+`hiding-unknown` ended, and a third island got a full copy of the hidden zone. A relay that comes back on an old copy of its disk can send such packets with no ill will.
+
+**Cause.** A message that is written before its sender has heard the receiver names no epoch, so every life of the receiver took it. A restore forgets which fragments were read, as a rebuilding does.
+Mars's first message opens a session, and a restored origin takes that as word that Mars has no note to give back.
+
+**Fix.** From format 4, an island that was restored, rebuilt or found rolled back reads only what names its epoch. It acknowledges the rest without keeping it, which tells the sender the epoch, and the source's timer sends it again. No message changes, so senders of earlier versions need nothing new.
+
+**Test.** `ReplayTest`. Without the fix, Luna holds the hidden zone, and a rebuilt island reads two old fragments.
+
+**Cost.** An island's first contact with one that has ever been restored or rebuilt takes a round trip and the source's margin more, once. Comparing the two epochs would spare newer islands that, but a wrong clock would then let a replay in.
+
+**What remains.** An island that is formed again without `--rebuilt` takes itself for new, and reads such messages once more (`ReplayTest.norDoesOneThatIsFormedAgainAsIfItWereNew`, expected to fail).
+So does one whose last restore was of a backup below format 4. Neither waits for word of what was hidden. These messages are subscriptions, their reports and requests for names, so such an island answers what was once asked of it.
+Refusing them would put a round trip before every first contact.
