@@ -1,11 +1,17 @@
-# A dispute in one slice hides a wrong ticket in another
+# A dispute in one slice hid a wrong ticket in another
 
-Found by the independent check of the cluster's fixes. **Open.** No script shows it reliably.
+Found by the independent check of the cluster's fixes. No script showed it reliably.
 
 **How it showed.** Two gateways had 20,000 pending tickets, and one ticket's name changed in the memory of one. `members-differ` named only the link's table, and the wrong member said 404 for the ticket under that alarm for about 5 s, in three runs of three. It refused once a ticket table differed too.
 
-**Cause.** A slice that differs is compared again until it is settled. So the other slices are not reached, and only the tables that differ in that slice are refused.
+**Cause.** A slice that differed was compared again until it was settled. So the other slices were not reached, and only the tables that differed in that slice were refused.
 
-**Why it is open.** No fix was tried. The comparisons would have to go on through the other slices, and keep the doubt for each slice, though slices have no fixed bounds. Refusing tickets at any difference in the store is simpler, but stops them for faults that do not touch them.
+**Fix.** A slice already has a place of its own in the zones and in each table. Now only the parts that differ keep their place, and the others move on. A part that is held is refused as a whole, so nothing is lost by not reading the rest of it. No message or entry changed.
 
-**A related doubt, from reading the code.** The slice to compare next is kept in memory. A restarted leader may compare another, and agreement there ends the dispute until the difference is found again. One run did not show this.
+**Test.** `AstrayTest.aDisputeInOneTableHidesNoWrongTicketInALaterSlice`. Without the fix the tickets never came into doubt.
+
+**Cost.** None. A wrong row is still answered until its slice has its turn, as outside a dispute.
+
+**Ways not taken.** Keeping a doubt for each slice is hard, as slices have no fixed bounds. Refusing tickets at any difference in the store stops them for faults that do not touch them.
+
+A restarted leader also forgot the slice. [The greetings now carry it](member_added_in_dispute_answers_wrongly.md).

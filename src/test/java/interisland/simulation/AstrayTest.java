@@ -281,6 +281,33 @@ class AstrayTest {
     update(right);
   }
 
+  @Test
+  void aDisputeInOneTableHidesNoWrongTicketInALaterSlice() {
+    start(2);
+    Machine odd = follower();
+    state(odd).store().put(Keyspace.LEDGER.key(200).toBytes(), new byte[1]);
+    differInALateTicket(odd);
+    world.run(5 * PATIENCE_MS);
+    for (int ms = 0; ms < 5 * PATIENCE_MS; ms += 5000) {
+      world.run(5000);
+      assertThat(nodes).allMatch(node -> node.gateway().cluster().isInDoubt(Keyspace.TICKET));
+      assertThat(nodes).allMatch(node -> node.gateway().cluster().isInDoubt(Keyspace.LEDGER));
+    }
+    assertThat(ticketCalls(odd)).containsOnly(Refusal.Reason.UNAVAILABLE);
+  }
+
+  /** The rows come by no command, so checkpoints keep them. */
+  private void differInALateTicket(Machine odd) {
+    int last = 20_000;
+    for (Machine node : nodes) {
+      for (int row = 0; row <= last; row++) {
+        byte[] value = new byte[row == last && node.equals(odd) ? 1 : 0];
+        state(node).store().put(Keyspace.TICKET.key(200).u32(row).toBytes(), value);
+      }
+      world.await(node.gateway().cluster().pinCheckpoint()).close();
+    }
+  }
+
   /** Gives the follower whose checkpoint has the row. The other follower copies the leader. */
   private Machine disputeRow(byte[] row) {
     start(3);

@@ -1,6 +1,7 @@
 package interisland.cluster.raft;
 
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -222,11 +223,13 @@ final class Comparer {
     Comparison.Finding finding = comparison.judge(self, own.at().voters());
     String differences = String.join(", ", comparison.differences());
     weigh(comparison, finding, own.at().voters(), late);
-    // A slice is compared again until those who differ in it have mended.
+    // What differs is compared again until it has mended, and the rest of the state in its turn.
+    Set<String> held = new HashSet<>(dissent.parts());
+    held.addAll(comparison.differences());
     nextSlice =
-        finding == Comparison.Finding.AGREES && differences.isEmpty() && dissent.isEmpty()
-            ? own.digest().next()
-            : own.slice();
+        finding == Comparison.Finding.NONE
+            ? own.slice()
+            : own.digest().nextHolding(own.slice(), held);
     String detail = differences + " at log entry " + position;
     switch (finding) {
       case ASTRAY, LOST_TIE -> {

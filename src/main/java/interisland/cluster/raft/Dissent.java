@@ -39,7 +39,11 @@ final class Dissent {
     changed.run();
   }
 
-  /** Any thread may call this and the next two. */
+  /** Any thread may call this and the next three. */
+  Set<String> parts() {
+    return parts;
+  }
+
   boolean isEmpty() {
     return parts.isEmpty();
   }

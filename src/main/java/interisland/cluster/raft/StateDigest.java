@@ -7,8 +7,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,20 @@ record StateDigest(SortedMap<String, Long> parts, Operation.Compare next) {
     SortedMap<String, Long> parts = new TreeMap<>(Map.of(MACHINE, machine));
     walk.tables.forEach((table, sum) -> parts.put(Keyspace.nameOf(table), sum.crc.getValue()));
     return new StateDigest(parts, new Operation.Compare(slice.turn() + 1, walk.rest));
+  }
+
+  /**
+   * The slice that follows this digest's own, but stays where that was in some parts. The zones and
+   * each table move on by themselves.
+   */
+  Operation.Compare nextHolding(Operation.Compare slice, Set<String> held) {
+    Predicate<byte[]> isHeld = key -> held.contains(Keyspace.nameOf(Keyspace.tableOf(key)));
+    return new Operation.Compare(
+        held.contains(MACHINE) ? slice.turn() : next.turn(),
+        Stream.concat(
+                slice.starts().stream().filter(isHeld),
+                next.starts().stream().filter(isHeld.negate()))
+            .toList());
   }
 
   private static final class Sum {
