@@ -29,7 +29,7 @@ The first replaces a test that asked for the wrong member to be refilled, which 
 
 **Its cost.** The right members refuse as well, until a third member or the operator settles it. With one of three down, the right one refuses from the alarm until the other has checked its zones.
 
-**Limits.** A member answers from a difference until it is found. The doubt is kept in memory, so a restarted member finds it anew, which needs the other member to be running. Tables that no client reads, such as those of links and feeds, are used as before. A checksum of the store that each write keeps up was not tried: it needs a read before each write, and a bug that writes a wrong row would keep it up too.
+**Limits.** A member answers from a difference until it is found. The doubt is kept in memory, so a restarted member [takes it from a peer](member_added_in_dispute_answers_wrongly.md), which needs one that has it to be running. Tables that no client reads, such as those of links and feeds, are used as before. A checksum of the store that each write keeps up was not tried: it needs a read before each write, and a bug that writes a wrong row would keep it up too.
 
 ## What the independent checks tried
 

@@ -296,6 +296,28 @@ class AstrayTest {
     assertThat(ticketCalls(odd)).containsOnly(Refusal.Reason.UNAVAILABLE);
   }
 
+  /** A member that starts knows neither of the dispute nor of its slice, and may come to lead. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 3000", "1, 0", "1, 3000"})
+  void restartsInTurnEndNoDisputeInALaterSlice(int first, int downMs) {
+    start(2);
+    differInALateTicket(follower());
+    world.run(5 * PATIENCE_MS);
+    for (int turn = first; turn < first + 4; turn++) {
+      Machine restarted = nodes.get(turn % 2);
+      restarted.kill();
+      world.run(downMs);
+      restarted.start();
+      for (int ms = 0; ms < 10_000; ms += 5) {
+        world.run(5);
+        assertThat(nodes)
+            .allMatch(
+                node -> !node.serves() || node.gateway().cluster().isInDoubt(Keyspace.TICKET));
+      }
+      assertThat(nodes).allMatch(Machine::serves);
+    }
+  }
+
   /** The rows come by no command, so checkpoints keep them. */
   private void differInALateTicket(Machine odd) {
     int last = 20_000;
@@ -306,6 +328,49 @@ class AstrayTest {
       }
       world.await(node.gateway().cluster().pinCheckpoint()).close();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aMemberThatIsAddedInADisputeShowsNoWrongRecord(boolean rightFallsSilent) {
+    start(2);
+    Machine odd = site.leader().orElseThrow();
+    Machine right = follower();
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    world.run(2 * PATIENCE_MS);
+    Machine added = site.addMachine();
+    added.start();
+    var voters = right.gateway().cluster().add(added.member);
+    for (int ms = 0; ms < PATIENCE_MS; ms += 10) {
+      world.run(10);
+      if (rightFallsSilent && voters.isDone() && right.isUp()) {
+        right.kill();
+      }
+      assertThat(shown(added)).isEmpty();
+    }
+    assertThat(world.await(voters)).hasSize(3);
+    assertThat(stored(added).at(WRONG.owner())).containsExactly(WRONG);
+    assertThat(alarms(added)).contains("members-differ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 200", "false, 400", "true, 0", "true, 200", "true, 400"})
+  void aWrongMemberThatRestartsInADisputeShowsNoWrongRecord(boolean leads, int downMs) {
+    start(2);
+    Machine odd = leads ? site.leader().orElseThrow() : follower();
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
+    world.run(2 * PATIENCE_MS);
+    odd.kill();
+    world.run(downMs);
+    odd.start();
+    for (int ms = 0; ms < 10_000; ms += 5) {
+      world.run(5);
+      assertThat(shown(odd)).doesNotContain(WRONG);
+    }
+    assertThat(stored(odd).at(WRONG.owner())).containsExactly(WRONG);
   }
 
   /** Gives the follower whose checkpoint has the row. The other follower copies the leader. */

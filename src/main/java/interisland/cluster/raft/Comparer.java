@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,10 @@ final class Comparer {
   private long proposedAfter;
   private boolean disputed;
   private boolean checking;
+
+  /** Whether a comparison has confirmed the state since it was opened. */
+  private boolean confirmed;
+
   private long nextCheckNanos;
 
   /** The digest for which the log was applied again in this dispute, if it was. */
@@ -109,22 +114,45 @@ final class Comparer {
     ignoredThrough = position;
     proposedAfter = 0;
     own = null;
+    confirmed = false;
   }
 
   /** Whether a peer differs from this node, and nothing has said yet who is right. */
   boolean isDisputed() {
-    return disputed;
+    return disputed || !dissent.isEmpty();
   }
 
   /** A member that knows its own state to be wrong, or has lost it, puts no other in doubt. */
-  void tick() {
+  void tick(List<Member> voters) {
     dissent.drop(this::hasYielded);
+    dissent.giveBack(member -> !voters.contains(member));
+  }
+
+  /** What the greetings are to say. Borrowed doubts are left out, or they would never end. */
+  PeerMessage.@Nullable Doubt doubt() {
+    Set<String> parts = dissent.seen();
+    return parts.isEmpty() ? null : new PeerMessage.Doubt(parts, nextSlice);
+  }
+
+  /**
+   * Until its state is confirmed, a node doubts what a voter doubts. Should it lead, it has that
+   * voter's slice compared, since agreement on another would end the dispute.
+   */
+  void greeted(Member voter, PeerMessage.@Nullable Doubt doubt) {
+    if (doubt == null || confirmed || hasYielded(voter)) {
+      dissent.borrow(voter, Set.of());
+      return;
+    }
+    dissent.borrow(voter, doubt.parts());
+    if (dissent.seen().isEmpty()) {
+      nextSlice = doubt.slice();
+    }
   }
 
   /** This node is the only voter left, so no comparison will come that could end a dispute. */
   void leftAlone() {
     own = null;
-    if (disputed) {
+    if (isDisputed()) {
       endDispute();
     }
   }
@@ -240,12 +268,16 @@ final class Comparer {
         endDispute();
       }
       case AGREES -> {
-        boolean confirmed = comparison.confirms(self, own.at().voters());
-        if (confirmed) {
+        if (comparison.confirms(self, own.at().voters())) {
           provenance.confirm(own.slice(), own.digest().next(), own.turns());
-        }
-        if (confirmed || (late && dissent.isEmpty())) {
+          confirmed = true;
           endDispute();
+        } else if (late && dissent.isEmpty()) {
+          endDispute();
+        } else if (late && !disputed) {
+          disputed = true;
+          NodeAlarm.MEMBERS_DIFFER.raise(
+              around.alarms(), self, String.join(", ", new TreeSet<>(held)));
         }
       }
       case DISPUTED, COPIES_DECIDE -> {
@@ -325,6 +357,7 @@ final class Comparer {
     doubted = null;
     disputed = false;
     dissent.drop(_ -> true);
+    dissent.giveBack(_ -> true);
     NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
   }
 }

@@ -87,9 +87,13 @@ sealed interface Operation {
   record Compare(long turn, List<byte[]> starts) implements Operation {
     @Override
     public byte[] encode() {
-      ByteWriter out = new ByteWriter().u8(COMPARE).varint(turn);
+      return write(new ByteWriter().u8(COMPARE)).toBytes();
+    }
+
+    ByteWriter write(ByteWriter out) {
+      out.varint(turn);
       starts.forEach(out::sized);
-      return out.toBytes();
+      return out;
     }
 
     static Compare read(ByteReader in) {

@@ -461,7 +461,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       scrubber.tick(shelf.bytes(), damage -> failed(source, damage));
     }
     leaveIfAstray();
-    comparer.tick();
+    comparer.tick(standing.voters(raft));
     compareIfDue();
     recover();
     makeRoom();
@@ -647,7 +647,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     switch (message) {
       case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
           distrust("is older than " + from.name() + " remembers");
-      case PeerMessage.Hello _ -> recover();
+      case PeerMessage.Hello hello -> {
+        if (standing.voters(driver).contains(from)) {
+          comparer.greeted(from, hello.doubt());
+        }
+        recover();
+      }
       case PeerMessage.Offer offer -> catchUp.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
@@ -693,6 +698,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private PeerMessage answer(PeerMessage.WantEffects want) {
     if (comparer.isDisputed() || astray != null) {
+      // The node must hear of the doubt before it answers clients.
+      report();
       // A node that applies the log itself can settle who is right.
       return new PeerMessage.EffectFrames(want.after(), new byte[0]);
     }
@@ -717,6 +724,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void report() {
     standing.report(
-        condition, astray != null, raft, term, leader, applier.applied(), format.getAsInt());
+        condition,
+        astray != null,
+        comparer.doubt(),
+        raft,
+        term,
+        leader,
+        applier.applied(),
+        format.getAsInt());
   }
 }

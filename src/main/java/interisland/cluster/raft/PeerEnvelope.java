@@ -31,21 +31,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
         switch (message) {
           case PeerMessage.Raft raft -> out.u8('R').sized(raft.bytes());
           case PeerMessage.Forward forward -> out.u8('W').sized(forward.operation());
-          case PeerMessage.Hello hello ->
-              write(
-                      hello
-                          .yours()
-                          .write(
-                              Members.writeAll(
-                                  out.u8('H')
-                                      .u8(CONDITIONS.indexOf(hello.condition()))
-                                      .u8(bit(hello.leading()))
-                                      .u8(bit(hello.diskNearlyFull()))
-                                      .varint(hello.committed()),
-                                  hello.voters()))
-                          .u8(hello.reads()),
-                      hello.alarms())
-                  .u8(bit(hello.leaving()));
+          case PeerMessage.Hello hello -> write(out.u8('H'), hello);
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case PeerMessage.WantEffects want ->
@@ -100,7 +86,10 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
               Incarnation.read(in),
               in.remaining() > 0 ? in.u8() : 1,
               alarms(in),
-              in.remaining() > 0 && in.u8() != 0);
+              in.remaining() > 0 && in.u8() != 0,
+              in.remaining() > 0
+                  ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
+                  : null);
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'Y' -> new PeerMessage.Replaying(in.varint());
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
@@ -117,15 +106,32 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> new PeerMessage.Present(in.u64());
       case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);
-      case 'g' ->
-          digest(
-              in.varint(),
-              Stream.generate(in::text).limit(in.count(in.remaining())).collect(Collectors.toSet()),
-              in);
+      case 'g' -> digest(in.varint(), parts(in), in);
       case 'a' -> new PeerMessage.AskApplied(in.varint());
       case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
       default -> throw new MalformedException("an unknown kind of peer message");
     };
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Hello hello) {
+    out.u8(CONDITIONS.indexOf(hello.condition()))
+        .u8(bit(hello.leading()))
+        .u8(bit(hello.diskNearlyFull()))
+        .varint(hello.committed());
+    hello.yours().write(Members.writeAll(out, hello.voters())).u8(hello.reads());
+    write(out, hello.alarms()).u8(bit(hello.leaving()));
+    PeerMessage.Doubt doubt = hello.doubt();
+    return doubt == null ? out : doubt.slice().write(write(out, doubt.parts()));
+  }
+
+  private static ByteWriter write(ByteWriter out, Set<String> parts) {
+    out.varint(parts.size());
+    new TreeSet<>(parts).forEach(out::text);
+    return out;
+  }
+
+  private static Set<String> parts(ByteReader in) {
+    return Stream.generate(in::text).limit(in.count(in.remaining())).collect(Collectors.toSet());
   }
 
   private static ByteWriter write(ByteWriter out, List<Alarm> alarms) {
@@ -154,8 +160,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
     if (ZONES.containsAll(digest.copied())) {
       out.u8('G').varint(digest.position()).u8(digest.copied().size());
     } else {
-      out.u8('g').varint(digest.position()).varint(digest.copied().size());
-      new TreeSet<>(digest.copied()).forEach(out::text);
+      write(out.u8('g').varint(digest.position()), digest.copied());
     }
     digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
     return out;

@@ -5,6 +5,7 @@ import interisland.cluster.raft.ClusterStatus.Condition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the nodes of an island say to each other. Any message may be lost, repeated or late. */
 sealed interface PeerMessage {
@@ -22,6 +23,7 @@ sealed interface PeerMessage {
    *     where a version that reads only format 1 neither writes nor looks for them
    * @param leaving whether the sender waits to leave the log and be refilled. Versions before 0.4
    *     neither write nor look for it
+   * @param doubt from format 4, while the sender is in a dispute
    */
   record Hello(
       Condition condition,
@@ -32,8 +34,12 @@ sealed interface PeerMessage {
       Incarnation yours,
       int reads,
       List<Alarm> alarms,
-      boolean leaving)
+      boolean leaving,
+      @Nullable Doubt doubt)
       implements PeerMessage {}
+
+  /** The parts in which a node has seen members differ, and a slice that shows it. */
+  record Doubt(Set<String> parts, Operation.Compare slice) {}
 
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */
   record Behind(long base) implements PeerMessage {}

@@ -117,6 +117,7 @@ final class StatusReporter {
   void report(
       Condition condition,
       boolean leaving,
+      PeerMessage.@Nullable Doubt doubt,
       @Nullable RaftDriver raft,
       int term,
       @Nullable Member leader,
@@ -139,7 +140,8 @@ final class StatusReporter {
                 yours,
                 ReplicatedMachine.NEWEST_FORMAT,
                 alarms,
-                leaving));
+                leaving,
+                doubt));
     diskNearlyFull =
         ownDiskNearlyFull
             || isNearlyFull(leader)

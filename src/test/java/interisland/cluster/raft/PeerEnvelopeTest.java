@@ -56,7 +56,9 @@ class PeerEnvelopeTest {
               INCARNATION,
               2,
               List.of(new Alarm("disk-failed", "a", "why")),
-              true),
+              true,
+              new PeerMessage.Doubt(
+                  Set.of("TICKET/1"), new Operation.Compare(3, List.of(new byte[] {7, 1, 2})))),
           new PeerMessage.Behind(5),
           new PeerMessage.Fetch(-1, true),
           new PeerMessage.Offer(
