@@ -1,9 +1,16 @@
-# An update waits when the leader cannot hear its follower
+# An update waited when the leader could not hear its follower
 
-Script: `update_waits_when_leader_cannot_hear_follower`, what is left of K65. Found by the independent check of the cluster's fixes. **Open.**
+Script: `update_waits_when_leader_cannot_hear_follower`, the rest of K65. Found by the independent check of the cluster's fixes.
 
-**How it shows.** Only a follower's packets to its leader are dropped. That follower passes `/healthz`, and lets each update wait for up to 5 s before it refuses it. Nothing is lost.
+**How it showed.** Only a follower's packets to its leader were dropped. That follower passed `/healthz`, and let each update wait for up to 5 s before it refused it. Nothing was lost.
 
 **Cause.** [The fix for the other direction](update_waits_through_one_way_cut.md) learns of a cut from refused pre-votes. A follower that hears heartbeats asks for none.
 
-**Why it is open.** No fix was tried. The follower could give up when the leader's greetings say that it is not heard, or could forward by another peer. The first needs a new signal that a slow leader does not give. The second changes the order in which commands arrive. Both need long tests beside 0.3 members.
+**Fix.** With each heartbeat, the leader tells a follower whose last reply is 400 ms older than a majority's. The follower then refuses as in the other direction. A leader that is slow or deaf itself has no such majority, and says nothing.
+The follower believes it only after it has heard the leader without a break for 400 ms, since after a pause the word may be old. The message is new, so it is sent only in format 4.
+
+**Tests.** In `UpdateWaitsTest`: `aFollowerThatItsLeaderCannotHearRefusesWithinASecond` and `soItDoesOnAnIdleIsland` failed on every seed without the fix. `aLeaderThatHearsNobodyMakesNoFollowerRefuse` and `aFollowerThatWasPausedRefusesNone` guard the other side.
+
+**Cost.** A cut of between 0.6 and 5 s used to delay that node's updates, and now refuses them. A follower that is down is sent one more small message with each heartbeat. Until the island is in format 4, the wait is as before.
+
+**A way not taken.** Forwarding by another peer would get the command into the log. But a leader sends no entries to a follower that stays silent, so that follower could not read the result.

@@ -56,14 +56,61 @@ class UpdateWaitsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aFollowerThatCannotHearItsLeaderRefusesWithinASecond(int seed) {
+    assertRefusesWithinASecond(seed, true, seed % 4 > 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFollowerThatItsLeaderCannotHearRefusesWithinASecond(int seed) {
+    assertRefusesWithinASecond(seed, false, true);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItDoesOnAnIdleIsland(int seed) {
+    start(seed);
+    Machine unheard = followers.get(seed % 2);
+    site.lan.cut(unheard.member.address(), leader.member.address());
+    for (int call = 0; call < 30; call++) {
+      assertThat(world.await(update(unheard, 1)).refusal()).isNotNull();
+      world.run(200);
+    }
+    assertThat(longestMs).isLessThanOrEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLeaderThatHearsNobodyMakesNoFollowerRefuse(int seed) {
+    start(seed);
+    followers.forEach(node -> site.lan.cut(node.member.address(), leader.member.address()));
+    var calls = followers.stream().map(node -> update(node, 1)).toList();
+    world.run(3000);
+    assertThat(calls).allMatch(UpdateWaitsTest::isSaved);
+  }
+
+  /** What its leader said during the pause reaches it afterwards. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFollowerThatWasPausedRefusesNone(int seed) {
+    start(seed);
+    Machine paused = followers.get(seed % 2);
+    var call = update(paused, 1);
+    paused.pause();
+    world.run(500 + 200L * seed);
+    paused.resume();
+    world.run(2000);
+    assertThat(call).matches(UpdateWaitsTest::isSaved);
+  }
+
+  private void assertRefusesWithinASecond(int seed, boolean fromLeader, boolean toLeader) {
     start(seed);
     Machine deaf = followers.get(seed % 2);
     List<CompletableFuture<Applied>> calls = new ArrayList<>();
     for (int ms = 0; ms < 2500; ms += ms < 150 ? 1 : 50) {
-      if (ms == 100) {
+      if (ms == 100 && fromLeader) {
         site.lan.cut(leader.member.address(), deaf.member.address());
       }
-      if (ms == 100 && seed % 4 > 1) {
+      if (ms == 100 && toLeader) {
         site.lan.cut(deaf.member.address(), leader.member.address());
       }
       calls.add(update(deaf, 1));

@@ -144,7 +144,7 @@ public final class ClusterNode implements ReplicatedLog {
 
   /**
    * Call it before the start. The listener runs on the state loop, again and again, while this node
-   * has applied all that it has and the island goes on under a leader whom it cannot hear.
+   * has applied all that it has and the island goes on under a leader whom it cannot hear or reach.
    */
   public void onCutOff(Runnable listener) {
     stranded = listener;

@@ -306,10 +306,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         .execute(
             () -> {
               if (proposer.isCurrent() && applier.applied() >= applier.committed()) {
-                proposer.giveUp("this node cannot hear its island's leader; try another");
+                proposer.giveUp("this node is cut off from its island's leader; try another");
                 stranded.run();
               }
             });
+  }
+
+  @Override
+  public void cannotHear(Member follower) {
+    if (leads() && format.getAsInt() > 3) {
+      peers.send(follower, new PeerMessage.Unheard());
+    }
   }
 
   @Override
@@ -671,6 +678,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void handleRunning(Member from, PeerMessage message, RaftDriver driver) {
     switch (message) {
       case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
+      case PeerMessage.Unheard _ -> driver.unheardBy(from);
       case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
       case PeerMessage.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));

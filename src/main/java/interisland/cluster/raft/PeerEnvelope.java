@@ -33,6 +33,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
           case PeerMessage.Forward forward -> out.u8('W').sized(forward.operation());
           case PeerMessage.Hello hello -> write(out.u8('H'), hello);
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
+          case PeerMessage.Unheard _ -> out.u8('u');
           case PeerMessage.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case PeerMessage.WantEffects want ->
               out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
@@ -91,6 +92,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
                   ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
                   : null);
       case 'B' -> new PeerMessage.Behind(in.varint());
+      case 'u' -> new PeerMessage.Unheard();
       case 'Y' -> new PeerMessage.Replaying(in.varint());
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());

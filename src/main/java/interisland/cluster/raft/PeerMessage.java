@@ -44,6 +44,9 @@ sealed interface PeerMessage {
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */
   record Behind(long base) implements PeerMessage {}
 
+  /** From format 4: the leader hears a majority, but not the receiver. Sent with each heartbeat. */
+  record Unheard() implements PeerMessage {}
+
   /** Format 1 only, and not answered. */
   record Replaying(long applied) implements PeerMessage {}
 

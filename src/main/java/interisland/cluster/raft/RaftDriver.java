@@ -23,6 +23,7 @@ import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,8 +40,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // outcomes are read from the log, and senders retry
 final class RaftDriver implements RaftNodeExecutor, Transport {
   /**
-   * The driver's owner. It has stopped when it reports anything but {@link #stepped} or {@link
-   * #cutOff}.
+   * The driver's owner. It has stopped when it reports anything but {@link #stepped}, {@link
+   * #cutOff} or {@link #cannotHear}.
    */
   interface Owner {
     void send(Member to, PeerMessage message);
@@ -56,8 +57,11 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
 
-    /** A peer has just stood by a leader whom this node cannot hear, so none will be elected. */
+    /** The others go on under a leader that this node cannot hear or reach. */
     void cutOff();
+
+    /** This node leads, and hears a majority but not this follower. */
+    void cannotHear(Member follower);
 
     /** The log lacks entries that this node acknowledged to the present leader. */
     void forgot();
@@ -114,6 +118,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private final Elections elections;
   private final Map<RaftEndpoint, Said> lastSaid = new HashMap<>();
   private final Followers followers = new Followers();
+  private final OneWayCuts cuts;
 
   private long appliedByMajority = Long.MAX_VALUE;
   private @Nullable Runnable backoffRound;
@@ -127,6 +132,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
     this.clock = clock;
     this.owner = owner;
     random = new Random(seed);
+    cuts = new OneWayCuts(loop.nanos());
     storage = new RaftStorage(log, loop, clock);
     node =
         (RaftNodeImpl)
@@ -219,6 +225,9 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   void receive(Member sender, byte[] bytes) {
     RaftCodec.Hinted hinted = RaftCodec.decode(sender, bytes);
     RaftMessage message = hinted.message();
+    if (sender.equals(leader())) {
+      cuts.heardLeader(loop.nanos());
+    }
     if (elections.showsCut(message)) {
       owner.cutOff();
     }
@@ -237,6 +246,28 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         heard(sender, new Followers.Fitness(hinted.hint(), hinted.syncMicros()));
       }
     }
+  }
+
+  /** A peer says that it leads, and cannot hear this node. */
+  void unheardBy(Member peer) {
+    if (peer.equals(leader()) && cuts.isBelieved(loop.nanos())) {
+      owner.cutOff();
+    }
+  }
+
+  private void tellUnheard() {
+    if (stopped || !isLeader()) {
+      return;
+    }
+    Map<Member, Long> replied = new LinkedHashMap<>();
+    for (Member voter : voters()) {
+      FollowerState follower =
+          state.leaderState().getFollowerStateOrNull(RaftModels.endpoint(voter));
+      if (follower != null) {
+        replied.put(voter, follower.responseTimestamp());
+      }
+    }
+    OneWayCuts.unheard(replied, silenceMillis()).forEach(owner::cannotHear);
   }
 
   private static boolean isPreVote(RaftMessage message) {
@@ -333,6 +364,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
           () -> {
             countBackoff();
             step(task);
+            tellUnheard();
           });
       return;
     }

@@ -69,6 +69,7 @@ class PeerEnvelopeTest {
           new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
+          new PeerMessage.Unheard(),
           new PeerMessage.Digest(
               9, Set.of("zones"), new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
           new PeerMessage.Digest(
