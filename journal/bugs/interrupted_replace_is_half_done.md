@@ -10,7 +10,7 @@ Script: `interrupted_replace_is_half_done`. Found by the check of the operator's
 
 **Test.** `ClusterNodeTest.aReplacementThatWasInterruptedIsGivenAgain`, after either first step, was refused without the fix. `aReplacementWithAMistakenNameIsRefused` keeps the refusals.
 
-**Cost.** On an island of even size, a mistyped old name adds the new member and removes nobody. So the reply's list of members is worth reading. The rule was narrowed later: see `replace_by_a_member_only_removes`.
+**Cost.** On an island of even size, a mistyped old name adds the new member and removes nobody. So the reply's list of members is worth reading. The rule was narrowed later, and then gave way to [a note in the log](replace_by_latest_member_only_removes.md).
 
 ## What the independent checks tried
 

@@ -10,6 +10,6 @@ Script: `replace_by_a_member_only_removes`. Found by the independent check of th
 
 **Test.** `ClusterNodeTest.anEarlierReplacementDoesNotExcuseAMistakenName` and `anIslandOfTwoRefusesAMistakenOldName`. Without the fix neither got its refusal.
 
-**Cost.** A gateway that has never known the old name refuses a true repeat; `member add` finishes it. On an island of two or four, an order that names two members still removes the first: it looks the same as an interrupted replacement on an island of one or three (`replace-on-an-even-island`, in `ClusterNodeTest`).
+**Cost.** A gateway that has never known the old name refuses a true repeat; `member add` finishes it. On an island of two or four, an order that named two members still removed the first (`replace-on-an-even-island`). [A note in the log](replace_by_latest_member_only_removes.md) has since taken the place of this rule.
 
 **Wrong guess.** Comparing with the config on even islands too was written and dropped. The new node's config lists both the old and the new member, so a true repeat would have been refused there.

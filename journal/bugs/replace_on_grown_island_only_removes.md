@@ -10,6 +10,6 @@ Script: `replace_on_grown_island_only_removes`. Found by the independent check o
 
 **Test.** `ClusterNodeTest.anIslandThatGrewRefusesAReplacementByAMember`. Without the fix it got no refusal.
 
-**Still open.** With the names the other way round, the config lacks the new member, just as in a replacement that is half done (`replace_by_latest_member_only_removes`). Noting the order in the log would tell them apart, and would mend even islands too. At a replacement's own gateway, whose config has four members, an order that names the long-gone one still only adds.
+**What it left.** With the names the other way round, the config lacks the new member, just as in a replacement that is half done. [A note in the log](replace_by_latest_member_only_removes.md) has since taken the place of this rule.
 
 **An independent check reports:** "Its script passes, but with the names the other way round a sound member is still removed (replace_by_latest_member_only_removes)."

@@ -3,6 +3,7 @@ package interisland.cluster.raft;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,9 +35,23 @@ final class MemberChanges {
     final long id;
     final Deque<Step> steps;
     final CompletableFuture<List<Member>> done;
+
+    /** The refusal for a replacement that can only be a repeat, should the log not know it. */
+    final @Nullable Refusal unlessNoted;
+
+    /** A replacement takes no step until the log has it. */
+    Operation.@Nullable Replacing unnoted;
+
     int ticks;
 
-    Order(long id, List<Step> steps, CompletableFuture<List<Member>> done) {
+    Order(
+        long id,
+        List<Step> steps,
+        Operation.@Nullable Replacing unnoted,
+        @Nullable Refusal unlessNoted,
+        CompletableFuture<List<Member>> done) {
+      this.unnoted = unnoted;
+      this.unlessNoted = unlessNoted;
       this.id = id;
       this.steps = new ArrayDeque<>(steps);
       this.done = done;
@@ -68,9 +83,6 @@ final class MemberChanges {
   /** On the leader: the latest request of each asker. */
   private final Map<Member, Hearing> hearings = new HashMap<>();
 
-  /** The names of all who have been voters since this node started. */
-  private final Set<String> seenVoters = new HashSet<>();
-
   MemberChanges(
       Member self,
       Peers peers,
@@ -97,30 +109,19 @@ final class MemberChanges {
       CompletableFuture<List<Member>> done) {
     Member old =
         voters.stream().filter(voter -> voter.name().equals(leaving)).findAny().orElse(null);
-    boolean replaces = leaving != null && joining != null;
-    boolean added = joining != null && voters.contains(joining);
-    boolean repeated =
-        leaving != null
-            && joining != null
-            && !joining.equals(old)
-            && (old == null
-                ? wasMember(leaving) && (added || mayBeHalfDone(voters, joining, -1))
-                : mayBeHalfDone(voters, joining, 1));
+    Operation.Replacing note =
+        leaving != null && joining != null && format.getAsInt() > 3
+            ? new Operation.Replacing(leaving, joining)
+            : null;
+    Refusal mistake = leaving == null ? null : mistake(voters, leaving, old, joining);
     if (order != null) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.CONFLICT, "another change of members is under way"));
     } else if (voters.isEmpty()) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.UNAVAILABLE, "this node has not reached its island yet"));
-    } else if (leaving != null && old == null && !repeated) {
-      done.completeExceptionally(
-          new Refusal(Refusal.Reason.NOT_FOUND, leaving + " is not a member"));
-    } else if (replaces && added && !repeated) {
-      done.completeExceptionally(
-          new Refusal(
-              Refusal.Reason.CONFLICT,
-              requireNonNull(joining).name()
-                  + " is already a member; a node with an empty folder catches up by itself"));
+    } else if (mistake != null && (note == null || note.joining().equals(old))) {
+      done.completeExceptionally(mistake);
     } else {
       List<Step> steps = new ArrayList<>();
       if (old != null) {
@@ -131,24 +132,23 @@ final class MemberChanges {
             old != null && addsFirst(voters, old, joining) ? 0 : steps.size(),
             new Step(joining, true));
       }
-      order = new Order(id, steps, done);
+      order = new Order(id, steps, note, mistake, done);
       advance(voters);
     }
   }
 
-  /**
-   * Whether a replacement may have been interrupted after a step that changed the number of voters
-   * by this much. That leaves an island of the usual size even, and any other one off from a config
-   * that lacks the new member.
-   */
-  private boolean mayBeHalfDone(List<Member> voters, Member joining, int step) {
-    return voters.size() % 2 == 0
-        || (voters.size() == peers.seeds().size() + step && !peers.seeds().contains(joining));
-  }
-
-  private boolean wasMember(String name) {
-    return seenVoters.contains(name)
-        || peers.seeds().stream().anyMatch(member -> member.name().equals(name));
+  /** What is wrong with an order, unless it repeats a replacement. */
+  private static @Nullable Refusal mistake(
+      List<Member> voters, String leaving, @Nullable Member old, @Nullable Member joining) {
+    if (old == null) {
+      return new Refusal(Refusal.Reason.NOT_FOUND, leaving + " is not a member");
+    }
+    return joining != null && voters.contains(joining)
+        ? new Refusal(
+            Refusal.Reason.CONFLICT,
+            joining.name()
+                + " is already a member; a node with an empty folder catches up by itself")
+        : null;
   }
 
   /**
@@ -165,7 +165,6 @@ final class MemberChanges {
   }
 
   void tick(List<Member> voters) {
-    voters.forEach(voter -> seenVoters.add(voter.name()));
     hearings.keySet().removeIf(asker -> !asker.equals(self) && peers.current(asker) == null);
     Order now = order;
     if (now != null && ++now.ticks > PATIENCE_TICKS) {
@@ -188,6 +187,32 @@ final class MemberChanges {
   void refused(PeerMessage.ChangeRefused refusal) {
     if (order != null && order.id == refusal.request()) {
       fail(new Refusal(Refusal.Reason.CONFLICT, refusal.reason()));
+    }
+  }
+
+  void noted(PeerMessage.Noted reply, List<Member> voters) {
+    Order now = order;
+    if (now == null || now.id != reply.request() || now.unnoted == null) {
+      return;
+    }
+    if (reply.found()) {
+      now.unnoted = null;
+      advance(voters);
+    } else if (now.unlessNoted != null) {
+      fail(now.unlessNoted);
+    }
+  }
+
+  /** On a leader that has applied what earlier ones committed. The asker repeats its question. */
+  void asked(Member asker, PeerMessage.AskNoted ask, RaftDriver raft, Store store) {
+    PeerMessage.Noted reply =
+        new PeerMessage.Noted(ask.request(), ReplaceNotes.has(store, ask.order()));
+    if (!reply.found() && ask.begins()) {
+      raft.append(ask.order().encode());
+    } else if (asker.equals(self)) {
+      noted(reply, raft.voters());
+    } else {
+      peers.send(asker, reply);
     }
   }
 
@@ -289,7 +314,9 @@ final class MemberChanges {
       now.ticks = 0;
     }
     Member awaited = awaited(now);
-    if (now.steps.isEmpty()) {
+    if (now.unnoted != null && (awaited == null || now.unlessNoted != null)) {
+      toLeader.accept(new PeerMessage.AskNoted(now.id, now.unnoted, now.unlessNoted == null));
+    } else if (now.steps.isEmpty()) {
       order = null;
       now.done.complete(voters);
     } else if (awaited == null) {

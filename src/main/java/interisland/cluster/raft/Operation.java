@@ -14,6 +14,7 @@ sealed interface Operation {
   int BATCH = 3;
   int VERDICT = 4;
   int COMPARE = 5;
+  int REPLACING = 6;
 
   byte[] encode();
 
@@ -105,6 +106,22 @@ sealed interface Operation {
     }
   }
 
+  /** From format 4: precedes the first step of a replacement; see {@link ReplaceNotes}. */
+  record Replacing(String leaving, Member joining) implements Operation {
+    @Override
+    public byte[] encode() {
+      return write(new ByteWriter().u8(REPLACING)).toBytes();
+    }
+
+    ByteWriter write(ByteWriter out) {
+      return Members.write(out.text(leaving), joining);
+    }
+
+    static Replacing read(ByteReader in) {
+      return new Replacing(in.text(), Members.read(in));
+    }
+  }
+
   /** One piece of a batch. */
   record Item(Kind kind, byte[] bytes) {
     /** By their codes in the log. */
@@ -127,6 +144,7 @@ sealed interface Operation {
       case BATCH -> new Batch(Members.read(in), in.varint(), in.varint(), in.u64(), items(in));
       case VERDICT -> new Verdict(Members.read(in), in.varint(), in.u8());
       case COMPARE -> Compare.read(in);
+      case REPLACING -> Replacing.read(in);
       default -> throw new MalformedException("an unknown kind of log entry");
     };
   }

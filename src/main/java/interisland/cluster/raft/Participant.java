@@ -218,7 +218,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void changeMembers(
       @Nullable String leaving, @Nullable Member joining, CompletableFuture<List<Member>> done) {
-    changes.begin(random.nextLong(), standing.voters(raft), leaving, joining, done);
+    // A replacement depends on the format, which a node learns from its state.
+    boolean tooEarly = leaving != null && joining != null && applier.applied() == 0;
+    changes.begin(
+        random.nextLong(), tooEarly ? List.of() : standing.voters(raft), leaving, joining, done);
   }
 
   /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
@@ -663,6 +666,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Offer offer -> catchUp.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
+      case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
       case PeerMessage.AskApplied ask ->
           around.state().execute(() -> applier.witnesses().heard(from, ask));
       case PeerMessage.HasApplied reply ->
@@ -698,6 +702,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Digest digest -> comparer.heard(from, digest);
       case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
       case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
+      case PeerMessage.AskNoted ask when leads() ->
+          changes.asked(from, ask, driver, applier.store());
       case PeerMessage.Change change when driver.isLeader() ->
           changes.asked(from, change, driver, requireNonNull(log).base());
       default -> {}

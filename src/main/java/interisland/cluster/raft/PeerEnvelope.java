@@ -53,6 +53,9 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
                   .u8(bit(change.add()));
           case PeerMessage.ChangeRefused refused ->
               out.u8('N').u64(refused.request()).text(refused.reason());
+          case PeerMessage.AskNoted ask ->
+              ask.order().write(out.u8('q').u64(ask.request())).u8(bit(ask.begins()));
+          case PeerMessage.Noted noted -> out.u8('n').u64(noted.request()).u8(bit(noted.found()));
           case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
           case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
           case PeerMessage.Digest digest -> write(out, digest);
@@ -105,6 +108,8 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       case 'M' ->
           new PeerMessage.Change(in.u64(), Members.readAll(in), Members.read(in), in.u8() != 0);
       case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
+      case 'q' -> new PeerMessage.AskNoted(in.u64(), Operation.Replacing.read(in), in.u8() != 0);
+      case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> new PeerMessage.Present(in.u64());
       case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);

@@ -79,6 +79,11 @@ sealed interface PeerMessage {
 
   record ChangeRefused(long request, String reason) implements PeerMessage {}
 
+  /** From format 4: asks the leader whether a replacement is noted, and perhaps to note it. */
+  record AskNoted(long request, Operation.Replacing order, boolean begins) implements PeerMessage {}
+
+  record Noted(long request, boolean found) implements PeerMessage {}
+
   /** The leader asks who is running, before it changes the members. */
   record RollCall(long nonce) implements PeerMessage {}
 

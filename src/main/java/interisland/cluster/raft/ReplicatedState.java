@@ -49,6 +49,9 @@ final class ReplicatedState {
   private static final int PARTS = 2;
   private static final int TALLIES = 3;
 
+  /** The table of {@link ReplaceNotes}. */
+  static final int REPLACEMENTS = 4;
+
   private final DataFolder data;
   private final SwappableStore store;
   private final ReplicatedMachine machine;
@@ -169,7 +172,9 @@ final class ReplicatedState {
       case Operation.Voters change -> {
         voters = change.voters();
         endSession(change.changed());
+        ReplaceNotes.follow(store, change);
       }
+      case Operation.Replacing order -> ReplaceNotes.put(store, order);
       case Open open -> outcome = open(open, entry.position());
       case Batch batch -> outcome = run(batch, entry.position());
       case Operation.Verdict verdict -> outcome = count(verdict);

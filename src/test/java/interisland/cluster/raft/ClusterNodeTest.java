@@ -2,7 +2,6 @@ package interisland.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
@@ -418,14 +417,53 @@ class ClusterNodeTest {
   }
 
   @Test
-  @KnownBug("replace-on-an-even-island")
   void anIslandOfFourRefusesAReplacementByAMember() {
     SimulatedIsland four = new SimulatedIsland(1, 4);
     Node leader = four.leader();
     List<Node> followers = four.followers();
-    var _ = leader.log.replace(followers.getFirst().member.name(), followers.getLast().member);
+    var order = leader.log.replace(followers.getFirst().member.name(), followers.getLast().member);
     four.run(10_000);
-    assertThat(four.voters()).as("replace-on-an-even-island").hasSize(4);
+    assertThat(four.voters()).hasSize(4);
+    assertThat(refusalOf(four, order)).hasMessageContaining("already a member");
+  }
+
+  @Test
+  void aReplacementThatWasUndoneExcusesNoOrder() {
+    Node leader = island.leader();
+    Node old = island.followers().getFirst();
+    Node fresh = island.newNode();
+    fresh.start();
+    island.run(3000);
+    island.await(leader.log.replace(old.member.name(), fresh.member));
+    island.await(leader.log.add(old.member));
+
+    assertThat(refusalOf(island, leader.log.replace(old.member.name(), fresh.member)))
+        .hasMessageContaining("already a member");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplacementIsFinishedAtItsNewNodeAfterAPowerCut(boolean oldRuns) {
+    Node leader = island.leader();
+    Node old = island.followers().getFirst();
+    Node other = island.followers().getLast();
+    if (!oldRuns) {
+      old.kill();
+    }
+    Node fresh = island.newNode();
+    fresh.start();
+    island.run(3000);
+    island.shown = island.members().subList(0, 3);
+    var _ = fresh.log.replace(old.member.name(), fresh.member);
+    island.run(5000);
+    assertThat(island.voters()).hasSize(oldRuns ? 4 : 2);
+    List.of(leader, other, fresh).forEach(node -> node.restartOn(node.disk));
+    island.shown = null;
+    island.assertConverges();
+    island.run(1000);
+
+    assertThat(island.await(fresh.log.replace(old.member.name(), fresh.member)))
+        .containsExactlyInAnyOrder(leader.member, other.member, fresh.member);
   }
 
   @Test
@@ -439,7 +477,10 @@ class ClusterNodeTest {
       grown.await(first.log.add(next.member));
       grown.assertConverges();
     }
-    assertThat(refusalOf(grown, grown.nodes.get(1).log.replace("node-2", first.member)))
+    Node second = grown.nodes.get(1);
+    assertThat(refusalOf(grown, second.log.replace("node-2", first.member)))
+        .hasMessageContaining("already a member");
+    assertThat(refusalOf(grown, second.log.replace("node-0", grown.nodes.getLast().member)))
         .hasMessageContaining("already a member");
   }
 

@@ -70,6 +70,8 @@ class PeerEnvelopeTest {
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
           new PeerMessage.Unheard(),
+          new PeerMessage.AskNoted(-2, new Operation.Replacing("old", MEMBER), true),
+          new PeerMessage.Noted(-2, true),
           new PeerMessage.Digest(
               9, Set.of("zones"), new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
           new PeerMessage.Digest(
