@@ -12,7 +12,19 @@ K5. Found when the list of known bugs was tried.
 
 **Tests.** `LargeZoneFileTest.aLoneGatewayMendsItUnaided`. `DamagedFolderTest.eachFileInTurnGivesRightAnswersOrARefusalWithAnAlarm` no longer lets a lone gateway refuse for a table. `aLoneGatewayIsSalvagedWithoutItsDamagedHistory` now deletes the twins first, as it would otherwise need no salvage.
 
-**Cost.** On an island of one or two, the checkpoint takes twice the disk, and each new file of it is written twice, which a backup waits for. A disk that is short of room has no twins, and then the old limit holds: `aLoneGatewayWithNoRoomForSecondCopiesKeepsASavedUpdate` is expected to fail. The damaged bytes then exist nowhere else.
+**Cost.** On an island of one or two, the checkpoint takes twice the disk, and each new file of it is written twice, which a backup waits for.
+
+## With no room for twins
+
+A disk that is short of room has no twins, so one bad bit still cost everything since the backup.
+
+**Fix.** Each of those files also gets parity, which is small enough to stay: the XOR of every sixteenth block of 4 KiB, and a checksum of each block. A start that finds a file damaged, and no twin, writes the bad blocks again in place. It writes nothing unless each comes out with its checksum, and the manifest then judges the whole file.
+
+**Tests.** `LargeZoneFileTest.aLoneGatewayWithNoRoomForSecondCopiesKeepsASavedUpdate`, which was expected to fail before, and `ParityTest`. `aLoneGatewayIsSalvagedWithoutItsDamagedHistory` deletes the parity as well as the twins.
+
+**Cost.** On an island of one or two, each new file of a checkpoint is read once more, and so is each file in the regular check. The parity takes at most 64 KiB and a thousandth of each file.
+
+**What has no fix.** A file that is lost whole, or damaged in two blocks of one column, on a disk with no room for twins. More parity would mend more, but only a copy of the same size mends the loss of a whole file, and there is no room for that. `soItDoesIfTheWholeFileIsLost` is expected to fail. `salvage` does not use parity, so start the gateway once first.
 
 ## What the independent checks tried
 

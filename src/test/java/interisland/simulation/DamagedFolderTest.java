@@ -124,8 +124,9 @@ class DamagedFolderTest {
     checkpoint().close();
     change();
     stop();
-    // As on a disk that has no room for them.
+    // As on a disk that has no room for twins, with more damage than parity mends.
     Folders.delete(files.root().resolve("twins"));
+    Folders.delete(files.root().resolve("parity"));
     for (Path file : filesUnder("checkpoints")) {
       if (file.toString().endsWith(".blob") && damage(file, saved.getFirst())) {
         break;

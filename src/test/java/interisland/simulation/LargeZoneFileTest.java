@@ -65,8 +65,28 @@ class LargeZoneFileTest {
   }
 
   @Test
-  @KnownBug("K5")
   void aLoneGatewayWithNoRoomForSecondCopiesKeepsASavedUpdate() throws IOException {
+    Machine node = stoppedWithNoRoom();
+    damage(node);
+
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).isTrue();
+    var zone = world.await(node.gateway().fence().read()).zones().get(EARTH);
+    assertThat(zone.at(Name.of("saved.earth."))).hasSize(1);
+    assertThat(zone.size()).isEqualTo(NAMES + 2);
+  }
+
+  @Test
+  @KnownBug("K5")
+  void soItDoesIfTheWholeFileIsLost() {
+    Machine node = stoppedWithNoRoom();
+    Folders.delete(largestZoneFile(node));
+
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).as("K5").isTrue();
+  }
+
+  private Machine stoppedWithNoRoom() {
     start(1);
     Machine node = site.machines().getFirst();
     save(node, "saved");
@@ -74,10 +94,7 @@ class LargeZoneFileTest {
     world.run(1000);
     world.await(node.gateway().cluster().pinCheckpoint()).close();
     node.kill();
-    damage(node);
-
-    node.start();
-    assertThat(world.runUntil(node::serves, 20_000)).as("K5").isTrue();
+    return node;
   }
 
   @Test
@@ -162,12 +179,15 @@ class LargeZoneFileTest {
     assertThat(world.await(node.gateway().updater().apply(update)).count()).isOne();
   }
 
+  private static Path largestZoneFile(Machine node) {
+    return Folders.list(Folders.list(node.disk.root().resolve("checkpoints")).getLast()).stream()
+        .filter(each -> each.getFileName().toString().startsWith("zone-"))
+        .max(Comparator.comparingLong(LargeZoneFileTest::size))
+        .orElseThrow();
+  }
+
   private static void damage(Machine node) throws IOException {
-    Path file =
-        Folders.list(Folders.list(node.disk.root().resolve("checkpoints")).getLast()).stream()
-            .filter(each -> each.getFileName().toString().startsWith("zone-"))
-            .max(Comparator.comparingLong(LargeZoneFileTest::size))
-            .orElseThrow();
+    Path file = largestZoneFile(node);
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);

@@ -55,7 +55,13 @@ final class DataFolder {
         new Replacement(
             disk,
             List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
+            List.of(
+                effects(),
+                SideJournal.mark(disk),
+                unchecked,
+                twins.folder(),
+                Parities.folder(disk),
+                announced()));
   }
 
   /** The folder of a node that is not running. */
@@ -260,7 +266,7 @@ final class DataFolder {
     return new LogStore(disk.gatherRemains(log, LogStore.entryKey(after + 1), newScratch("log")));
   }
 
-  /** Puts {@link Twins} in place of the newest checkpoint's damaged files, and says if it did. */
+  /** Has {@link Twins} mend the newest checkpoint's damaged files, and says if it did. */
   boolean mendCheckpoint() {
     Checkpoint newest;
     try {

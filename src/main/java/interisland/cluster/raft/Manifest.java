@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /**
@@ -34,6 +35,11 @@ record Manifest(long cluster, Mark mark, List<File> files) {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    /** A file name that stands for these contents at this path. */
+    String uniqueName() {
+      return String.format(Locale.ROOT, "%08x-%d-%s", checksum, size, path.replace('/', '-'));
     }
 
     /** Whether these contents can be read at a place. */

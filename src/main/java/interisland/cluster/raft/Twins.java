@@ -7,7 +7,6 @@ import interisland.base.store.Folders;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -19,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A second copy of each file of the newest checkpoint, for a member that its peers could not
  * refill. Checkpoints and the running store share their large files by links, so one bad sector
- * would otherwise spoil them all. Any thread may call.
+ * would otherwise spoil them all. Where there is no room for a copy, its {@link Parities} remain.
+ * Any thread may call.
  */
 final class Twins {
   private static final Logger LOG = LoggerFactory.getLogger(Twins.class);
@@ -27,11 +27,13 @@ final class Twins {
   private final Disk disk;
   private final Path folder;
   private final Path scratch;
+  private final Parities parities;
 
   Twins(Disk disk, Path scratch) {
     this.scratch = scratch;
     this.disk = disk;
     folder = disk.root().resolve("twins");
+    parities = new Parities(disk, scratch);
   }
 
   Path folder() {
@@ -40,18 +42,25 @@ final class Twins {
 
   /** Copies a new checkpoint's new files, and deletes those that neither it nor the last has. */
   synchronized void renew(Checkpoint next, @Nullable Checkpoint last) {
-    Set<Path> needed =
+    Set<String> needed =
         Stream.concat(Stream.of(next), Stream.ofNullable(last))
             .flatMap(checkpoint -> checkpoint.manifest().files().stream())
-            .map(this::twin)
+            .map(Manifest.File::uniqueName)
             .collect(Collectors.toSet());
-    complete(next, () -> Folders.list(folder).stream().filter(twin -> !needed.contains(twin)));
+    parities.keepOnly(next.manifest().mark().canRefill() ? Set.of() : needed);
+    complete(
+        next,
+        false,
+        () ->
+            Folders.list(folder).stream()
+                .filter(twin -> !needed.contains(String.valueOf(twin.getFileName()))));
   }
 
   /** Reads the copies of a sound checkpoint, and makes again those that are damaged or missing. */
   synchronized void scrub(Checkpoint checkpoint) {
     complete(
         checkpoint,
+        true,
         () ->
             checkpoint.manifest().files().stream()
                 .filter(file -> !file.matches(twin(file)))
@@ -59,11 +68,12 @@ final class Twins {
   }
 
   /** A checkpoint counts without its copies, so a failure here stops nothing. */
-  private void complete(Checkpoint checkpoint, Supplier<Stream<Path>> useless) {
+  private void complete(Checkpoint checkpoint, boolean scrubbing, Supplier<Stream<Path>> useless) {
     Manifest manifest = checkpoint.manifest();
     if (manifest.mark().canRefill()) {
       return;
     }
+    parities.complete(checkpoint, scrubbing);
     try {
       useless.get().forEach(Folders::delete);
       for (Manifest.File file : manifest.files()) {
@@ -79,20 +89,28 @@ final class Twins {
     }
   }
 
-  /** Replaces each damaged file that has a sound copy. Returns whether there was any. */
+  /** Mends each damaged file that its copy or its parity can. Returns whether there was any. */
   synchronized boolean mend(Checkpoint checkpoint) {
     boolean any = false;
     for (Manifest.File file : checkpoint.manifest().files()) {
       Path place = checkpoint.folder().resolve(file.path());
-      if (!file.matches(place) && file.matches(twin(file)) && copy(file, twin(file), place)) {
+      if (file.matches(place)) {
+        continue;
+      }
+      if (file.matches(twin(file)) && copy(file, twin(file), place)) {
         LOG.warn("{} was damaged, and its second copy has taken its place", place);
+        any = true;
+      } else if (parities.mend(file, place)) {
+        LOG.warn("{} was damaged, and has been mended from its parity", place);
         any = true;
       }
     }
     return any;
   }
 
-  /** As {@link #mend}, but leaves the checkpoint as it is, and works in another folder. */
+  /**
+   * As {@link #mend} by copies, but leaves the checkpoint as it is, and works in another folder.
+   */
   synchronized Checkpoint mendedCopy(Checkpoint damaged, Path other) {
     if (!Files.exists(folder)) {
       return damaged;
@@ -130,12 +148,6 @@ final class Twins {
   }
 
   private Path twin(Manifest.File file) {
-    return folder.resolve(
-        String.format(
-            Locale.ROOT,
-            "%08x-%d-%s",
-            file.checksum(),
-            file.size(),
-            file.path().replace('/', '-')));
+    return folder.resolve(file.uniqueName());
   }
 }
