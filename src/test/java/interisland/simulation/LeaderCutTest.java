@@ -1,0 +1,100 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.zone.file.ZoneFiles;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.xbill.DNS.Type;
+
+/** The leader is cut off in one direction under load, and the other two go on answering. */
+class LeaderCutTest {
+  private static final Name EARTH = Name.of("earth.");
+  private static final int SEEDS = 8;
+  private static final int STEP_MS = 5;
+
+  /** When its peers dial a silent node anew. */
+  private static final int REDIAL_MS = 1600;
+
+  private World world;
+  private Site site;
+  private int names;
+  private long longestWaitMs;
+  private int refused;
+
+  @ParameterizedTest
+  @MethodSource("cuts")
+  void theOthersRefuseNoLookupAndElectOnlyOnce(int seed, boolean mute) {
+    start(seed);
+    Machine old = site.leader().orElseThrow();
+    List<Machine> others = site.machines().stream().filter(node -> !node.equals(old)).toList();
+    load(others, 200 + STEP_MS * (seed % 40));
+    for (Machine other : others) {
+      site.lan.cut((mute ? old : other).member.address(), (mute ? other : old).member.address());
+    }
+    load(others, REDIAL_MS);
+    assertThat(others).anyMatch(node -> node.member.name().equals(leaderAt(others.getFirst())));
+    int term = others.getFirst().gateway().cluster().status().term();
+
+    for (Machine other : others) {
+      site.lan.hangUp(old.member.address(), other.member.address());
+      site.lan.hangUp(other.member.address(), old.member.address());
+    }
+    load(others, 2000);
+    site.lan.heal();
+    load(others, 1000);
+    world.run(6000);
+    assertThat(refused).isZero();
+    assertThat(longestWaitMs).isLessThanOrEqualTo(50);
+    assertThat(others).allMatch(node -> node.gateway().cluster().status().term() == term);
+  }
+
+  private static Stream<Arguments> cuts() {
+    return IntStream.range(0, 2 * SEEDS).mapToObj(i -> Arguments.of(i / 2, i % 2 == 0));
+  }
+
+  private void start(int seed) {
+    String text =
+        "earth. 300 IN SOA ns.test. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.test.\n";
+    var own = List.of(new OwnZone(ZoneFiles.parse(text, "earth"), World.DAY));
+    var island = new Blueprint.Island("earth", 3, List.of(EARTH), own, List.of(), true);
+    world = new World(new Blueprint().island(island), seed).start();
+    world.run(2000);
+    site = world.site("earth");
+  }
+
+  private static String leaderAt(Machine node) {
+    return node.gateway().cluster().status().leader();
+  }
+
+  private void load(List<Machine> readers, int millis) {
+    for (int ms = 0; ms < millis; ms += STEP_MS) {
+      Rr added = new Rr(Name.of("n" + names + ".earth."), Type.A, 60, new byte[4]);
+      var update = List.of(new Transaction(EARTH, List.of(), List.of(added)));
+      var _ = site.machines().get(names++ % 3).gateway().updater().apply(update);
+      readers.forEach(this::read);
+      world.run(STEP_MS);
+    }
+  }
+
+  private void read(Machine node) {
+    long began = world.scheduler.millis();
+    var _ =
+        node.gateway()
+            .fence()
+            .read()
+            .whenComplete(
+                (view, _) -> {
+                  refused += view == null ? 1 : 0;
+                  longestWaitMs = Math.max(longestWaitMs, world.scheduler.millis() - began);
+                });
+  }
+}
