@@ -12,7 +12,17 @@ K76. Found by reading the manual.
 
 **Cost.** None.
 
-**Still open.** With no room at all, or in an island that cannot write, it answers nothing. A start copies its native libraries and its store's recent writes, and joins the fence only behind a new log entry. `simulation.KnownBugsTest.aGatewayThatStartsWithNoRoomAtAllAnswersLookups` shows that.
+## With under 30 MB
+
+**Cause.** A start copies its native libraries, about 18 MB, into the data folder, and that was most of the room that it needed.
+
+**Fix.** With under 64 MiB free, it loads them through the temporary folder or `/dev/shm`, and tries the data folder last. A lone gateway with a tiny zone on tmpfs then answered with 8, 4 and 1 MB free, and with none of those before.
+
+**Test.** `FullDiskIT.aGatewayThatStartsWithFourMegabytesFreeAnswers`. Its first version passed without the fix: the gateway started with 21 MB, as room came free after the disk was filled. It now waits for that first.
+
+**Cost.** Such a start writes those copies outside the data folder, in a private folder that it deletes at once. Where both places are `noexec` or full, it needs the room as before.
+
+**Still open.** With no room at all, or in an island that cannot write, it answers nothing. A start copies its store's recent writes, which can take some megabytes, and joins the fence only behind a new log entry. That entry is what shows that its view is no older than one it gave before the restart, and a lone gateway cannot even elect itself without a write. Answering would need a second way to start, with stores that are only read and a log that is replayed without Raft. That was not tried. `simulation.KnownBugsTest.aGatewayThatStartsWithNoRoomAtAllAnswersLookups` shows it.
 
 ## What the independent checks tried
 

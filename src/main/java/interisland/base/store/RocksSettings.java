@@ -3,7 +3,9 @@ package interisland.base.store;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -19,6 +21,8 @@ import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WALRecoveryMode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * RocksDB's settings. Memory is bounded whatever the stores hold: a few small write buffers each,
@@ -29,6 +33,7 @@ final class RocksSettings {
 
   private static final long MIB = 1 << 20;
   private static final int LARGE_VALUE_BYTES = 4 << 10;
+  private static final Logger LOG = LoggerFactory.getLogger(RocksSettings.class);
 
   /** Created on first use, after the library has loaded, and kept for the life of the process. */
   private static final class Shared {
@@ -43,11 +48,35 @@ final class RocksSettings {
   /**
    * Loads RocksDB's and zstd's native libraries through copies in the folder, which last only until
    * they are mapped. Left alone, zstd would use the temporary folder, and only when first needed.
+   * The copies are most of the room that a start needs, so a disk that is nearly full is tried
+   * last.
    */
   static synchronized void loadLibrary(Path folder) {
     if (loaded) {
       return;
     }
+    if (isShortOfRoom(folder)) {
+      for (String other : List.of(System.getProperty("java.io.tmpdir"), "/dev/shm")) {
+        try {
+          loadThrough(Files.createTempDirectory(Path.of(other), "interisland"));
+          return;
+        } catch (IOException | UncheckedIOException e) {
+          LOG.debug("could not load the libraries through {}", other, e);
+        }
+      }
+    }
+    loadThrough(folder);
+  }
+
+  private static boolean isShortOfRoom(Path folder) {
+    try {
+      return Files.getFileStore(folder.resolveSibling(".")).getUsableSpace() < 64 * MIB;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static void loadThrough(Path folder) {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(Folders.create(folder).toString());
       RocksDB.loadLibrary();

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +32,14 @@ class FullDiskIT {
   private static final String ON_TMPFS =
       """
       mv data old && mkdir data && mount -t tmpfs -o size=320m none data && cp -a old/. data &&
-      "$0" vouch "$1" && echo $$ >pid && exec "$0" node "$1"
+      "$0" vouch "$1" && eval "$2" && echo $$ >pid && exec "$0" node "$1"
+      """;
+
+  /** The room that {@code vouch} took can come free a moment after it has ended. */
+  private static final String LEAVE_FOUR_MEGABYTES =
+      """
+      until [ $(df -k --output=used data | tail -1) -lt 8192 ]; do sleep 0.1; done &&
+      fallocate -l $(($(df -k --output=avail data | tail -1) - 4096))K data/ballast
       """;
 
   private static final String NOT_CURRENT = "cannot prove that it is current";
@@ -44,29 +52,10 @@ class FullDiskIT {
   void fullDisksRefuseWritesKeepAnsweringAndRecover(int count, boolean oneFirst) throws Exception {
     Shell.require("dig");
     try (Drill drill = Drill.up("full-disk-" + count + "-" + oneFirst, 1, count)) {
-      Assumptions.assumeTrue(
-          Shell.run("sh", "-c", "unshare -Urm mount -t tmpfs none \"$0\"", drill.file("emulator"))
-                  .status()
-              == 0,
-          "this machine does not permit a private tmpfs");
       Map<String, Path> ballast = new TreeMap<>();
       List<Process> processes = new ArrayList<>();
       for (Endpoints.Node node : drill.lab().endpoints().island("tharsis")) {
-        drill.kill(node.name());
-        Process process =
-            new ProcessBuilder(
-                    "unshare",
-                    "-Urm",
-                    "sh",
-                    "-c",
-                    ON_TMPFS,
-                    Shell.LAUNCHER.toString(),
-                    drill.config(node.name()).toString())
-                .directory(drill.file(node.name()).toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(
-                    ProcessBuilder.Redirect.appendTo(drill.lab().lab().log(node.name()).toFile()))
-                .start();
+        Process process = restartOnTmpfs(drill, node.name(), "true");
         processes.add(process);
         ballast.put(
             node.name(), Path.of("/proc/" + process.pid() + "/root" + node.data(), "ballast"));
@@ -133,6 +122,40 @@ class FullDiskIT {
       }
       assertThat(processes).allMatch(Process::isAlive);
     }
+  }
+
+  /** That is less room than the native libraries take. */
+  @Test
+  void aGatewayThatStartsWithFourMegabytesFreeAnswers() throws Exception {
+    try (Drill drill = Drill.up("full-disk-at-start", 1, 1)) {
+      drill.add("tharsis-1", "before.tharsis.");
+      Process process = restartOnTmpfs(drill, "tharsis-1", LEAVE_FOUR_MEGABYTES);
+      drill.await("tharsis-1", "before.tharsis.", "ok");
+      assertThat(process.isAlive()).isTrue();
+    }
+  }
+
+  private static Process restartOnTmpfs(Drill drill, String node, String beforeStart)
+      throws IOException, InterruptedException {
+    Assumptions.assumeTrue(
+        Shell.run("sh", "-c", "unshare -Urm mount -t tmpfs none \"$0\"", drill.file("emulator"))
+                .status()
+            == 0,
+        "this machine does not permit a private tmpfs");
+    drill.kill(node);
+    return new ProcessBuilder(
+            "unshare",
+            "-Urm",
+            "sh",
+            "-c",
+            ON_TMPFS,
+            Shell.LAUNCHER.toString(),
+            drill.config(node).toString(),
+            beforeStart)
+        .directory(drill.file(node).toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(drill.lab().lab().log(node).toFile()))
+        .start();
   }
 
   /** True if it answers and refuses a ticket, false if it was left behind. All else fails. */
