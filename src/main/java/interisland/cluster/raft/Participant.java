@@ -218,7 +218,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void changeMembers(
       @Nullable String leaving, @Nullable Member joining, CompletableFuture<List<Member>> done) {
-    changes.begin(random.nextLong(), standing.voters(raft), leaving, joining, done);
+    // A replacement depends on the format, which a node learns from its state.
+    boolean tooEarly = leaving != null && joining != null && applier.applied() == 0;
+    changes.begin(
+        random.nextLong(), tooEarly ? List.of() : standing.voters(raft), leaving, joining, done);
   }
 
   /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
@@ -306,10 +309,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         .execute(
             () -> {
               if (proposer.isCurrent() && applier.applied() >= applier.committed()) {
-                proposer.giveUp("this node cannot hear its island's leader; try another");
+                proposer.giveUp("this node is cut off from its island's leader; try another");
                 stranded.run();
               }
             });
+  }
+
+  @Override
+  public void cannotHear(Member follower) {
+    if (leads() && format.getAsInt() > 3) {
+      peers.send(follower, new PeerMessage.Unheard());
+    }
   }
 
   @Override
@@ -461,7 +471,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       scrubber.tick(shelf.bytes(), damage -> failed(source, damage));
     }
     leaveIfAstray();
-    comparer.tick();
+    comparer.tick(standing.voters(raft));
     compareIfDue();
     recover();
     makeRoom();
@@ -647,10 +657,16 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     switch (message) {
       case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
           distrust("is older than " + from.name() + " remembers");
-      case PeerMessage.Hello _ -> recover();
+      case PeerMessage.Hello hello -> {
+        if (standing.voters(driver).contains(from)) {
+          comparer.greeted(from, hello.doubt());
+        }
+        recover();
+      }
       case PeerMessage.Offer offer -> catchUp.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
+      case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
       case PeerMessage.AskApplied ask ->
           around.state().execute(() -> applier.witnesses().heard(from, ask));
       case PeerMessage.HasApplied reply ->
@@ -666,6 +682,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void handleRunning(Member from, PeerMessage message, RaftDriver driver) {
     switch (message) {
       case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
+      case PeerMessage.Unheard _ -> driver.unheardBy(from);
       case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
       case PeerMessage.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
@@ -685,6 +702,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Digest digest -> comparer.heard(from, digest);
       case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
       case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
+      case PeerMessage.AskNoted ask when leads() ->
+          changes.asked(from, ask, driver, applier.store());
       case PeerMessage.Change change when driver.isLeader() ->
           changes.asked(from, change, driver, requireNonNull(log).base());
       default -> {}
@@ -693,6 +712,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private PeerMessage answer(PeerMessage.WantEffects want) {
     if (comparer.isDisputed() || astray != null) {
+      // The node must hear of the doubt before it answers clients.
+      report();
       // A node that applies the log itself can settle who is right.
       return new PeerMessage.EffectFrames(want.after(), new byte[0]);
     }
@@ -717,6 +738,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void report() {
     standing.report(
-        condition, astray != null, raft, term, leader, applier.applied(), format.getAsInt());
+        condition,
+        astray != null,
+        comparer.doubt(),
+        raft,
+        term,
+        leader,
+        applier.applied(),
+        format.getAsInt());
   }
 }

@@ -31,22 +31,9 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
         switch (message) {
           case PeerMessage.Raft raft -> out.u8('R').sized(raft.bytes());
           case PeerMessage.Forward forward -> out.u8('W').sized(forward.operation());
-          case PeerMessage.Hello hello ->
-              write(
-                      hello
-                          .yours()
-                          .write(
-                              Members.writeAll(
-                                  out.u8('H')
-                                      .u8(CONDITIONS.indexOf(hello.condition()))
-                                      .u8(bit(hello.leading()))
-                                      .u8(bit(hello.diskNearlyFull()))
-                                      .varint(hello.committed()),
-                                  hello.voters()))
-                          .u8(hello.reads()),
-                      hello.alarms())
-                  .u8(bit(hello.leaving()));
+          case PeerMessage.Hello hello -> write(out.u8('H'), hello);
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
+          case PeerMessage.Unheard _ -> out.u8('u');
           case PeerMessage.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case PeerMessage.WantEffects want ->
               out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
@@ -66,6 +53,9 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
                   .u8(bit(change.add()));
           case PeerMessage.ChangeRefused refused ->
               out.u8('N').u64(refused.request()).text(refused.reason());
+          case PeerMessage.AskNoted ask ->
+              ask.order().write(out.u8('q').u64(ask.request())).u8(bit(ask.begins()));
+          case PeerMessage.Noted noted -> out.u8('n').u64(noted.request()).u8(bit(noted.found()));
           case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
           case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
           case PeerMessage.Digest digest -> write(out, digest);
@@ -100,8 +90,12 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
               Incarnation.read(in),
               in.remaining() > 0 ? in.u8() : 1,
               alarms(in),
-              in.remaining() > 0 && in.u8() != 0);
+              in.remaining() > 0 && in.u8() != 0,
+              in.remaining() > 0
+                  ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
+                  : null);
       case 'B' -> new PeerMessage.Behind(in.varint());
+      case 'u' -> new PeerMessage.Unheard();
       case 'Y' -> new PeerMessage.Replaying(in.varint());
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
@@ -114,18 +108,37 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       case 'M' ->
           new PeerMessage.Change(in.u64(), Members.readAll(in), Members.read(in), in.u8() != 0);
       case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
+      case 'q' -> new PeerMessage.AskNoted(in.u64(), Operation.Replacing.read(in), in.u8() != 0);
+      case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> new PeerMessage.Present(in.u64());
       case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);
-      case 'g' ->
-          digest(
-              in.varint(),
-              Stream.generate(in::text).limit(in.count(in.remaining())).collect(Collectors.toSet()),
-              in);
+      case 'g' -> digest(in.varint(), parts(in), in);
       case 'a' -> new PeerMessage.AskApplied(in.varint());
       case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
       default -> throw new MalformedException("an unknown kind of peer message");
     };
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Hello hello) {
+    out.u8(CONDITIONS.indexOf(hello.condition()))
+        .u8(bit(hello.leading()))
+        .u8(bit(hello.diskNearlyFull()))
+        .varint(hello.committed());
+    hello.yours().write(Members.writeAll(out, hello.voters())).u8(hello.reads());
+    write(out, hello.alarms()).u8(bit(hello.leaving()));
+    PeerMessage.Doubt doubt = hello.doubt();
+    return doubt == null ? out : doubt.slice().write(write(out, doubt.parts()));
+  }
+
+  private static ByteWriter write(ByteWriter out, Set<String> parts) {
+    out.varint(parts.size());
+    new TreeSet<>(parts).forEach(out::text);
+    return out;
+  }
+
+  private static Set<String> parts(ByteReader in) {
+    return Stream.generate(in::text).limit(in.count(in.remaining())).collect(Collectors.toSet());
   }
 
   private static ByteWriter write(ByteWriter out, List<Alarm> alarms) {
@@ -154,8 +167,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
     if (ZONES.containsAll(digest.copied())) {
       out.u8('G').varint(digest.position()).u8(digest.copied().size());
     } else {
-      out.u8('g').varint(digest.position()).varint(digest.copied().size());
-      new TreeSet<>(digest.copied()).forEach(out::text);
+      write(out.u8('g').varint(digest.position()), digest.copied());
     }
     digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
     return out;
