@@ -263,7 +263,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `slow_reader_loses_transfer` | fixed | [notes](bugs/slow_reader_loses_transfer.md) |
 | `primary_without_udp_is_copied_once` | fixed | [notes](bugs/primary_without_udp_is_copied_once.md) |
 | `refused_soa_query_stops_following` | fixed | [notes](bugs/refused_soa_query_stops_following.md) |
-| `quiet_link_cost` | partly fixed | [notes](bugs/quiet_link_cost.md) |
+| `quiet_link_cost` | open; a fix was undone | [notes](bugs/quiet_link_cost.md) |
 | `many_confirmations_are_asked_twice` | fixed | [notes](bugs/many_confirmations_are_asked_twice.md) |
 | `update_waits_at_follower_cut_from_leader` | fixed | [notes](bugs/update_waits_at_follower_cut_from_leader.md) |
 | `update_waits_through_one_way_cut` | fixed | [notes](bugs/update_waits_through_one_way_cut.md) |
@@ -411,11 +411,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preload-in-forgotten-zone-is-dropped` | fixed | [notes](bugs/preload-in-forgotten-zone-is-dropped.md) |
 | `full-disk-test-assumed-equal-nodes` | fixed | [notes](bugs/full-disk-test-assumed-equal-nodes.md) |
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
-| `merged-into-a-catch-all` | open; a fix was undone | [notes](bugs/merged-into-a-catch-all.md) |
+| `merged-into-a-catch-all` | partly fixed | [notes](bugs/merged-into-a-catch-all.md) |
 | `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
 | `hidden-fork-behind-older-hub` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
 | `hidden-moved-to-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
-| `replace-on-an-even-island` | open | [notes](bugs/replace_by_a_member_only_removes.md) |
+| `replace-on-an-even-island` | fixed | [notes](bugs/replace_by_latest_member_only_removes.md) |
 | `overruled_skip_empties_later_salvage` | fixed | [notes](bugs/overruled_skip_empties_later_salvage.md) |
 | `replace_on_grown_island_only_removes` | fixed | [notes](bugs/replace_on_grown_island_only_removes.md) |
 | `service_cannot_note_its_epoch` | fixed | [notes](bugs/service_cannot_note_its_epoch.md) |
@@ -431,9 +431,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `replies-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
-| `secondaries-share-an-address` | open | [notes](bugs/secondary-after-a-chosen-serial.md) |
+| `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | open | [notes](bugs/zone-number-given-out-twice.md) |
-| `hidden-moved-to-a-new-island` | open | [notes](bugs/hidden-moved-unheard.md) |
+| `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
@@ -456,35 +456,45 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondary_mixes_zone_added_again_after_restore` | fixed | [notes](bugs/secondary_mixes_zone_added_again_after_restore.md) |
 | `zone_added_after_restore_is_sent_back` | fixed | [notes](bugs/zone_added_after_restore_is_sent_back.md) |
 | `zone_removed_after_restore_gets_no_margin` | fixed | [notes](bugs/zone_removed_after_restore_gets_no_margin.md) |
-| `hidden_zone_leaks_after_two_moves` | open | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
-| `moved_hidden_resolver_zone_leaks` | open | [notes](bugs/moved_hidden_resolver_zone_leaks.md) |
-| `restored_old_origin_shows_older_serial` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
-| `restored_replica_shows_old_origins_copy` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
-| `update_waits_when_leader_cannot_hear_follower` | open | [notes](bugs/update_waits_when_leader_cannot_hear_follower.md) |
-| `zone_hidden_after_rollback_stays_served` | open | [notes](bugs/zone_hidden_after_rollback_stays_served.md) |
-| `dispute_in_one_slice_hides_wrong_ticket` | open, with no test | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
+| `hidden_zone_leaks_after_two_moves` | fixed | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
+| `moved_hidden_resolver_zone_leaks` | fixed | [notes](bugs/moved_hidden_resolver_zone_leaks.md) |
+| `restored_old_origin_shows_older_serial` | fixed | [notes](bugs/restored_old_origin_shows_older_serial.md) |
+| `restored_replica_shows_old_origins_copy` | partly fixed | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
+| `update_waits_when_leader_cannot_hear_follower` | fixed | [notes](bugs/update_waits_when_leader_cannot_hear_follower.md) |
+| `zone_hidden_after_rollback_stays_served` | fixed | [notes](bugs/zone_hidden_after_rollback_stays_served.md) |
+| `dispute_in_one_slice_hides_wrong_ticket` | fixed | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
 | `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `later-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
 | `override_of_outside_name_leaks_by_resolver` | open; a fix was undone | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `localhost_soa_is_taken_for_override` | fixed | [notes](bugs/localhost_soa_is_taken_for_override.md) |
-| `short_ttl_stays_expired_after_outage` | open | [notes](bugs/short_ttl_stays_expired_after_outage.md) |
+| `short_ttl_stays_expired_after_outage` | fixed | [notes](bugs/short_ttl_stays_expired_after_outage.md) |
 | `clean_thin_link_waits_after_one_loss` | fixed | [notes](bugs/clean_thin_link_waits_after_one_loss.md) |
 | `wiped_relay_gets_large_plan_slowly` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `moved_site_folder_raises_false_alarm` | fixed | [notes](bugs/moved_site_folder_raises_false_alarm.md) |
-| `replace_by_latest_member_only_removes` | open | [notes](bugs/replace_on_grown_island_only_removes.md) |
-| `removed_hidden_zones_leak_by_heirs_resolver` | fixed up to 990 zones | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
-| `removed_hidden_zones_leak_when_old_island_leaves` | fixed up to 990 zones | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
+| `replace_by_latest_member_only_removes` | fixed | [notes](bugs/replace_by_latest_member_only_removes.md) |
+| `removed_hidden_zones_leak_by_heirs_resolver` | fixed | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
+| `removed_hidden_zones_leak_when_old_island_leaves` | fixed | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
 | `ceded_zone_leaps_past_its_heir` | fixed | [notes](bugs/ceded_zone_leaps_past_its_heir.md) |
 | `old_ending_hides_told_serial` | open | [notes](bugs/old_ending_hides_told_serial.md) |
-| `corrected_origin_clock_freshens_followed_zone` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
-| `member_added_in_dispute_answers_wrongly` | open | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
+| `corrected_origin_clock_freshens_followed_zone` | partly fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `member_added_in_dispute_answers_wrongly` | fixed | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
 | `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
-| `moved_alias_misses_once_zone_is_partial` | open | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
+| `moved_alias_misses_once_zone_is_partial` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |
-| `removed_zones_fill_heirs_patterns` | open | [notes](bugs/removed_zones_fill_heirs_patterns.md) |
+| `removed_zones_fill_heirs_patterns` | fixed | [notes](bugs/removed_zones_fill_heirs_patterns.md) |
+| `first_burst_costs_round_trip` | fixed | [notes](bugs/first_burst_costs_round_trip.md) |
+| `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
+| `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
+| `hide_known_only_to_a_stopped_gateway` | open | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
+| `moved-alias-into-another-zone` | open | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
+| `copy-after-a-corrected-clock` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
+| `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
+| `restored-partial-of-a-moved-zone` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
+| `two-moves-heard-as-one` | open | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -571,7 +581,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K84. A hub falls silent. The zones behind it get no changes for six hours beyond the round trip, and for longer if the plan has no other way. | fixed | [notes](bugs/k84-silent-hub-costs-six-hours.md) |
 | K85. A party is gone during a key rotation, or a member is down during an upgrade. The rotation or the new format waits until an operator removes it. | documented, and breaks no promise |  |
 | K86. A wildcard changes so often that its zone is swept all the time. Late verdicts for that zone get in only one message for each seal. | fixed | [notes](bugs/k86-hot-wildcard-holds-late-verdicts.md) |
-| K87. After a one-way cut of the old leader, both survivors refused everything for 433 ms and held another election. This was seen once on an earlier build, and is not explained. | open, with no test | [notes](bugs/k87-silence-after-a-one-way-cut.md) |
+| K87. After a one-way cut of the old leader, both survivors refused everything for 433 ms and held another election. This was seen once on an earlier build, and is not explained. | not reproduced; its promise has a test | [notes](bugs/k87-silence-after-a-one-way-cut.md) |
 | K88. An inbox call with `wait_s=30` is sometimes cut (13 of 1,500), and a poll whose client has gone keeps its place. 68 quickly cancelled lookups on one HTTP/2 connection end the other calls on it. | fixed |  |
 | K89. Local lookups miss the promised p99 of 50 ms (P5) when faults strike busy machines. All four recorded runs of this version missed it, with 2.4% to 27% of lookups late in the worst 10 s against a limit of 1%. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K90. With one gateway dead or paused, the others are silent for over the promised 50 ms. All four recorded runs missed it, with up to 224 ms. Collection pauses of 20 to 100 ms also remain. | open: `gateways_fail_in_turn_in_a_drain` |  |
@@ -579,7 +589,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
-| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | partly fixed |  |
+| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | open: `quiet_link_cost` |  |
 | K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | fixed | [notes](bugs/k96-apex-with-two-backlogs.md) |
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |
@@ -587,7 +597,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | partly fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
 | K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
-| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | partly fixed | [notes](bugs/k103-move-raises-foreign-zone.md) |
+| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed, but for islands of 0.2 | [notes](bugs/k103-move-raises-foreign-zone.md) |
 | K104. After an unplanned cut behind a relay, the dashboard's "Still to come" read 124 serials when 19,875 were left. It was right in 2 drains of 7. | open | [notes](bugs/k104-backlog-behind-a-relay.md) |
 | K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | fixed | [notes](bugs/k105-dashboard-stays-green.md) |
 | K106. The dashboard ignores a ticket link pasted into an open tab, does not show a pending ticket's name, takes "As of" from the browser's clock, and pushes ages out of view beside a long zone name at 360 px. | a feature or speed, and left |  |
