@@ -617,16 +617,16 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |
 | K121. The README's `bin/test` has not passed whole on two cores. The history check passes there alone with a lag of 14 to 22 s against a limit of 30, while two of three datagrams are needless repairs. | open; about the checks |  |
 | K122. The integration tests and the recorded runs were not repeated after the last three changes to the code (2012dbd, 2cf9455 and 60910a2). | open; about the checks |  |
-| K123. After seed 133525 failed, the simulation's check of P5 was changed to excuse a node whose full disk hides from it that it was added again. | open; [judged](loosened-checks.md), and not restored |  |
+| K123. After seed 133525 failed, the simulation's check of P5 was changed to excuse a node whose full disk hides from it that it was added again. | tightened; [judged](loosened-checks.md) |  |
 | K124. After seed 220179 failed, the simulation's limit of 100 s was raised to 4/3 of a link's physical need wherever that need is longer. | open; [judged](loosened-checks.md), and not restored |  |
 | K125. After 45 seeds failed, the simulation was changed to allow a `foreign-zone` alarm at the end of any seed that has a move. | restored; [judged](loosened-checks.md) |  |
-| K126. In the simulation, a dismissal or a restore excuses every later skipped serial in its run. A seeded replica is followed only from its first transaction or copy. | open; [judged](loosened-checks.md), and not restored |  |
-| K127. `ClockTest` now lets a gateway's time be a second ahead as well as behind. `RetentionTest` now allows one transaction past a zone's share in place of 2,200 bytes, and `MoveTest` waits 40 s more after an upgrade. | open; [judged](loosened-checks.md), and not restored |  |
-| K128. `UpgradeIT` no longer asserts the old build's exit code. `SweepTest` lost one format 2 case and its bound on a wildcard's share of the link. A catalog test that passed without its cure was dropped. | open; [judged](loosened-checks.md), and not restored |  |
+| K126. In the simulation, a dismissal or a restore excuses every later skipped serial in its run. A seeded replica is followed only from its first transaction or copy. | tightened; [judged](loosened-checks.md) |  |
+| K127. `ClockTest` now lets a gateway's time be a second ahead as well as behind. `RetentionTest` now allows one transaction past a zone's share in place of 2,200 bytes, and `MoveTest` waits 40 s more after an upgrade. | partly restored; [judged](loosened-checks.md) |  |
+| K128. `UpgradeIT` no longer asserts the old build's exit code. `SweepTest` lost one format 2 case and its bound on a wildcard's share of the link. A catalog test that passed without its cure was dropped. | partly restored; [judged](loosened-checks.md) |  |
 | K129. `aDamagedTableOfTheStateMends` hung in 3 of 24 repeats, and now damages the largest table in place of the newest. Two tests of dropped names now unpin tickets first. | [judged](loosened-checks.md) as strict as before |  |
 | K130. The history checker's test of itself failed, and was changed to judge a forged record's lag with the run's own lookups. | [judged](loosened-checks.md) as strict as before |  |
-| K131. The history checker fails a run for a missed time target only with `--timed`, and leaves out a returning gateway's own refusals. Its rule for lag discounts time in faults, and passed a replica that was over four minutes old. | open; [judged](loosened-checks.md), and not restored |  |
-| K132. The history checker takes P7 from the island's own count unless `--probe` is given, and its allowance at an upgrade can hide other repeats. It judges P8 by counts, so a few refusals go unseen. It excuses TSIG failures in a clock step, and 507 on a full disk. | open; [judged](loosened-checks.md), and not restored |  |
+| K131. The history checker fails a run for a missed time target only with `--timed`, and leaves out a returning gateway's own refusals. Its rule for lag discounts time in faults, and passed a replica that was over four minutes old. | partly closed; [judged](loosened-checks.md) |  |
+| K132. The history checker takes P7 from the island's own count unless `--probe` is given, and its allowance at an upgrade can hide other repeats. It judges P8 by counts, so a few refusals go unseen. It excuses TSIG failures in a clock step, and 507 on a full disk. | partly closed; [judged](loosened-checks.md) |  |
 | K133. One recorded run of this version was stopped by hand and fails for coverage, and three were stopped unjudged. None had a power cut, a partition, a full or slow disk, a clock step, a move, hiding, a catalog, a resolver, a hub or a restore. | open; about the checks |  |
 | K134. The simulation has no RocksDB. It does not cover RFC 2136, transfers to secondaries, DNAME, a fork without a restore, a relay's key rotation, two disks lost at once, a restore beside a clock jump or rotation, or a link that never returns. | open; about the checks |  |
 | K135. The limits on link bytes in the tests leave out spare repair, so they no longer bound all that is sent. | partly fixed |  |

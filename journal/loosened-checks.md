@@ -1,6 +1,6 @@
 # Checks that were loosened
 
-These verdicts come from reading commits and code. Only K125's trial was run.
+These verdicts come from reading commits and code. Only K125's trial was run. [The last section](#what-was-restored-afterwards) says what has changed since.
 
 **K124 (a3c1708): wrong before, looser than needed now, not restored.** Seed 220179 needs 104 s of its link, so 100 s was impossible. But the extra third is not derived, and the seed was seen to take 128 s.
 A need of 99 s gets 100, and one of 101 s gets 134. This can hide slow repair of large names, but no wrong answer. Derive the margin from round trips and repair.
@@ -35,3 +35,16 @@ The lag rule subtracts each fault, even an unrelated one, and overlapping faults
 
 **K132: gaps, still open.** The island's own count cannot show requests that it fails to count, and the upgrade's allowance is a total. P8's statistical test misses rare refusals.
 Probe by default, allow repeats by name, and require a cause for each refusal. The excuses for TSIG and 507 are reasonable as documented; their code was not read.
+
+## What was restored afterwards
+
+| row | now |
+|---|---|
+| K123 | The excuse needs a full disk in that process's life. |
+| K124 | Unchanged. No margin was derived. |
+| K125 | The false alarm is [traced and fixed](bugs/k103-move-raises-foreign-zone.md). |
+| K126 | A restore or a dismissal excuses one skip of each replica that it can reach. A seeded or restored replica starts from what it holds. |
+| K127 | `ClockTest`'s old bound was tried, and fails by 12 to 26 mission ms, which is under half a real millisecond. The lead may now be one real millisecond, not a mission second. `RetentionTest`'s old 2,200 bytes are less than one of its transactions, which take 3,100; that constant is now the bound. `MoveTest` without its wait fails on the `feed-rejected` that format 2 had rightly raised, which lasts until the next retry; the wait stays. |
+| K128 | `UpgradeIT` asserts a failing exit again, and `SweepTest` has format 2 with restarts again. The bound on a wildcard's share and the test of two checks at once are not back. |
+| K131 | Times are judged by default. Faults that leave the way open excuse 30 s of lag in all, and overlaps count once. A forged record that stands still for four minutes under kills is caught. A returning gateway's refusals are still left out. |
+| K132 | Link bytes are weighed by default, in `bin/test` too. The upgrade's allowance is still a total, and P8 is still judged by counts. |

@@ -79,9 +79,10 @@ The fixes that followed went to seven more checks, one of which was cut short, a
 
 Eleven checks of fixes ran before and after these, and again each found something. A record of all faults at 79819285 (seed 9201, 500 lookups a second) broke no rule; its times were not judged.
 
+Of the 179 given scripts, 177 passed on ae25a8bc. K31's and the second inbox reader's failed.
+
 These leads were seen once and not followed:
 
-- A hidden zone was published while the only restored gateway that knew of its `hide` was down.
 - `hiding-unknown` stayed after both a hub and its origin were restored.
 - In one record, 25 tickets could not be confirmed in their inboxes. In one upgrade, 12 entries of an inbox read `pending`, probably at a gateway of 0.3.0.
 - `bad-bundles` lingered without cause, and `link-lossy` cleared while 65% of packets were still lost.
@@ -99,3 +100,12 @@ These leads were seen once and not followed:
 | a miss, µs | 545, 660, 605 | 615, 665, 620 |
 | catching up, s | 7.6, 7.5, 7.6 | 7.7, 7.7, 7.5 |
 | peak memory, MiB | 274, 292, 278 | 291, 272, 276 |
+
+At full size, for 0.3.0 and 565bfe43 in turn, all six runs passed with all 20,421 tickets right.
+
+| | 0.3.0 | 565bfe43 |
+|---|---|---|
+| the survivors' p99, ms | 7.2, 6.9, 6.7 | 7.4, 6.8, 7.0 |
+| their misses' p99, ms | 21.5, 23.0, 23.6 | 26.1, 24.1, 25.1 |
+| catching up, s | 67.8, 67.7, 67.8 | 67.6, 67.6, 67.7 |
+| peak memory, MiB | 494, 492, 497 | 499, 497, 500 |

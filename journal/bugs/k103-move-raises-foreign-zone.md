@@ -14,6 +14,13 @@ K103.
 
 **Cost.** None was seen.
 
+## A second cause
+
+Seeds 180 and 277 of the simulation showed the alarm once K125's excuse was gone, and so did 5 of the first 300 seeds from 600000.
+An island that had answered nothing yet was taken to have no reason to speak of the zone. But an old origin also sends a bare seal, or a list of names to drop, to an island that held the zone whole or that it has yet to answer.
+Such a section, with no records, now raises nothing. `PartialsTest.aSectionWithNoRecordsOfAZoneThatHasMovedRaisesNoAlarm` fails without that, and both seeds pass with it. It costs nothing.
+The wrong guess was that it takes several moves; one is enough.
+
 ## What the independent checks tried
 
 The independent check read the change and saw no defect. It ran nothing for it.
