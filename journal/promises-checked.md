@@ -87,6 +87,23 @@ These leads were seen once and not followed:
 - In one record, 25 tickets could not be confirmed in their inboxes. In one upgrade, 12 entries of an inbox read `pending`, probably at a gateway of 0.3.0.
 - `bad-bundles` lingered without cause, and `link-lossy` cleared while 65% of packets were still lost.
 
+## Checks at 455922ac
+
+| part | how | result |
+|---|---|---|
+| [every promise](promises-at-455922ac.md) | six records, with 1.34 million answers, 60,542 saved updates and 28,774 tickets: 37 spells of power cuts, 10 of clock steps, three with mixed versions; 26 episodes of clock steps outside the lab; 7 timed faults; 1,660 checks of access | no loss, wrong record or older serial; K30 in the mixed runs; six scripts, all about clocks |
+| the core | runs of up to 596 mission days through a relay, large transactions beside compare-and-swap under 26 faults, and busy zones | nothing lost; five scripts, four of them of held names that were dropped |
+| connectors with the operator's tools | BIND, Knot and NSD across restores, rewinds, moves and upgrades; three gateways on IPv6 with TLS | five scripts |
+
+These leads were not followed:
+
+- Held names missed for about a second when a subscribed copy arrived behind the shown serial.
+- After a restore with the primary down, a catalog member that was added since the backup gets the parent's NXDOMAIN.
+- A `rewind` given under 0.3.0 still lets a secondary mix histories after the upgrade.
+- `adopt` lists a followed zone's transactions as lost when the origin has fetched them again.
+- On three starved cores, an island refused lookups for about 50 s after a power cut.
+- By reading: a resent update that was applied may get REFUSED if the disk has nearly filled, and names that share a bit in `Usage` may outlive 45 days.
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.
