@@ -134,7 +134,6 @@ final class HopSender implements OutboundSession.Outcomes {
       setSilent(true);
     }
     schedule.forgetBefore(unconfirmed());
-    shown.outstanding(unconfirmed() + queued());
     behind =
         !lanes.isEmpty()
             && (current.isBehindBy(MAX_BEHIND, timing, now)
@@ -313,8 +312,8 @@ final class HopSender implements OutboundSession.Outcomes {
     return redundancy.loss();
   }
 
-  boolean losesMost() {
-    return shown.losesMost();
+  boolean losesMost(long now) {
+    return shown.losesMost(unconfirmed() + queued(), now);
   }
 
   boolean isSilent() {

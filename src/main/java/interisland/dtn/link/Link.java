@@ -432,7 +432,7 @@ public final class Link {
   }
 
   private void watchLoss(Neighbour neighbour) {
-    if (neighbour.sender.losesMost() && topology.knows(neighbour.name)) {
+    if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
       node.alarms()
           .raise(
               LOSSY,

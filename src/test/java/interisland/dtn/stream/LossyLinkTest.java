@@ -7,10 +7,14 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alarm for a link that answers, but carries far less than the plan says. */
 class LossyLinkTest {
@@ -33,6 +37,45 @@ class LossyLinkTest {
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 200, HOUR)).isTrue();
     space.run(MINUTE);
     assertThat(a.alarms.active()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 5000})
+  void theAlarmStaysWhileMostPacketsAreLost(long lightMs) {
+    space.link("a", "b", ALWAYS, 2_000_000, lightMs, Noise.NONE).publish();
+    Island a = new Island(space, "a");
+    var _ = new Island(space, "b");
+    var random = new SplittableRandom(1);
+    space.direction("a", "b").drop = () -> random.nextInt(100) < 65;
+    a.write("b", Channel.DELTA, 200, 20_000);
+    assertThat(space.runUntil(() -> isLossy(a), 2 * MINUTE)).isTrue();
+
+    for (int second = 0; second < 150; second++) {
+      a.write("b", Channel.DELTA, 1, 5000);
+      space.run(SECOND);
+      assertThat(isLossy(a)).as("after %d s", second).isTrue();
+    }
+
+    space.direction("a", "b").drop = () -> false;
+    assertThat(space.runUntil(() -> !isLossy(a), 6 * MINUTE)).isTrue();
+  }
+
+  /** The link could carry 20 of these messages in under 30 s. */
+  @Test
+  @KnownBug("K100")
+  void aLinkThatCarriesFarLessThanPlannedIsStillUsedWell() {
+    space.link("a", "b", ALWAYS, 2_000_000, 100, Noise.NONE).publish();
+    Space real = new Space(1, 1).link("a", "b", ALWAYS, 128_000, 100, Noise.NONE);
+    space.direction("a", "b").contacts.set(0, real.direction("a", "b").contacts.getFirst());
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 200, 20_000);
+    space.run(2 * MINUTE);
+    assertThat(b.read("a", Channel.DELTA)).as("K100").isGreaterThanOrEqualTo(20);
+  }
+
+  private static boolean isLossy(Island island) {
+    return island.alarms.active().stream().anyMatch(alarm -> alarm.kind().equals("link-lossy"));
   }
 
   @Test
