@@ -6,4 +6,6 @@
 
 **No fix was tried.** Neighbours would have to probe each other in every contact, even with nothing to say, and repeat the whole log over each one-way link. `plan replace --local` at that party ends it.
 
+[An invitation](wiped_relay_gets_large_plan_slowly.md) does not help, as it goes only to a neighbour that has been found silent. The party could speak first, but it would then send outside any contact that it knows of, and a retired party would do so for good.
+
 **Test.** `KnownLinkBugsTest.anIslandThatFallsBackToAnEndedPlanLearnsTheNextThoughNothingIsSentToIt`. The one-way case has none.

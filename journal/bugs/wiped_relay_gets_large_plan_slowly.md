@@ -1,9 +1,19 @@
-# A wiped relay gets a large plan slowly
+# A wiped relay got a large plan slowly
 
-Script: `wiped_relay_gets_large_plan_slowly`. Found by the independent check of the links' fixes. **Open.**
+Script: `wiped_relay_gets_large_plan_slowly`. Found by the independent check of the links' fixes.
 
-**How it shows.** Under a plan of 8,000 contacts, a relay that returns empty after 30 s passes nothing for 123 s. The time grows with the plan. Version 0.3.0 never recovers.
+**How it showed.** Under a plan of 8,000 contacts, a relay that returned empty after 30 s passed nothing for 123 s. The time grew with the plan. Version 0.3.0 never recovers.
 
-**Cause.** [Reminders to a silent neighbour](reminder_is_resent_to_dead_neighbour.md) go at one packet a second. Before that fix it took 11 s, but a dead neighbour's link was kept full for good, so the fix stays.
+**Cause.** [Reminders to a silent neighbour](reminder_is_resent_to_dead_neighbour.md) go at one packet a second. A relay whose plan has run out has no contact in which to answer, so it looked dead until it had the whole log.
 
-**To try.** A relay without a plan cannot answer, so it looks dead. Backing off would help only one that returns soon. It could answer the first packet that it can verify.
+**Fix.** While a reminder waits for a silent neighbour on a short hop, and the sender's plan has the contact back open, its probes are invitations. A party answers one even if its own plan has no contact. The silence ends, and the reminder follows at the link's rate.
+The sender's plan vouches for the answer, so nothing is sent outside a contact. An invitation is a probe with one more byte, which earlier versions ignore.
+
+A party that answers and still never reports, as under a local order with no contacts, would be sent the log in every silence. So after one answer there is no further invitation until a report has come.
+
+**Tests.** `LostStateTest.aWipedRelayWhosePlanHasRunOutGetsALargeOneAtTheLinksRate` fails without the fix. `aNeighbourThatWillNotTakeThePlanIsNotSentItOverAndOver` guards the second rule. In the script, the update arrives 2 s after the relay's start.
+
+**Cost.** A party that will not take the plan passes for alive for a few seconds, once, and is sent the log once more.
+A relay of an earlier version, one behind an agent, and one that is wiped again before it has reported, still get a packet a second.
+
+**Not taken.** Backing off from the full rate would help only a relay that returns soon. Answering any packet unasked could send while the contact back is closed.

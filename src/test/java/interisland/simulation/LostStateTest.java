@@ -178,6 +178,35 @@ class LostStateTest {
     assertThat(sentToRelay() - before).isLessThan(30_000);
   }
 
+  /** At a packet a second, the plan would take over a minute. */
+  @Test
+  void aWipedRelayWhosePlanHasRunOutGetsALargeOneAtTheLinksRate() {
+    world = found(1);
+    silenceRelayAfterLargePlan();
+    world.skip(2 * World.HOUR);
+    world.run(60_000);
+
+    world.space.cutOff("orbiter", false);
+    wipeRelay();
+
+    assertThat(world.runUntil(this::hasArrived, 40_000)).isTrue();
+  }
+
+  /** It answers an invitation, but its own order leaves it no contact in which to report. */
+  @Test
+  void aNeighbourThatWillNotTakeThePlanIsNotSentItOverAndOver() {
+    world = found(1);
+    silenceRelayAfterLargePlan();
+    order("tharsis", new DirectoryCommand.SetPlan(List.of(), true));
+    world.space.cutOff("orbiter", false);
+    world.run(120_000);
+    long before = world.space.direction("orbiter", "tharsis").bytes();
+
+    world.run(60_000);
+
+    assertThat(world.space.direction("orbiter", "tharsis").bytes() - before).isLessThan(48_000);
+  }
+
   /** The founding plan ends after an hour. */
   private static World found(int speed) {
     return new World(

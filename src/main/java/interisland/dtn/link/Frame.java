@@ -79,6 +79,12 @@ sealed interface Frame {
   /** Asks a silent neighbour for a sign of life, or gives one. */
   record Probe(boolean answer) implements Frame {}
 
+  /**
+   * A probe that may be answered outside the receiver's plan, as the sender's has a contact for
+   * that. Earlier versions read it as any other probe.
+   */
+  record Invitation() implements Frame {}
+
   /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
   record News(List<Outage> outages) implements Frame {}
 
@@ -118,6 +124,7 @@ sealed interface Frame {
               .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
               .raw(report.kept());
       case Probe probe -> out.u8(VERSION << 4 | (probe.answer() ? 4 : 3));
+      case Invitation _ -> out.u8(VERSION << 4 | 3).u8(1);
       case News news -> write(news.outages(), out.u8(VERSION << 4 | 5));
       case Query _ -> out.u8(VERSION << 4 | 6);
     }
@@ -158,7 +165,7 @@ sealed interface Frame {
       case 1 ->
           new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
       case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
-      case 3 -> new Probe(false);
+      case 3 -> in.remaining() > 0 ? new Invitation() : new Probe(false);
       case 4 -> new Probe(true);
       case 5 -> new News(outages(new ByteReader(rest(in))));
       case 6 -> new Query();

@@ -85,6 +85,10 @@ final class HopSender implements OutboundSession.Outcomes {
   private long probedAt;
   private long resent;
   private boolean silent;
+
+  /** A probe was answered and no report has followed, so another invitation would not help. */
+  private boolean answeredOnly;
+
   private boolean behind;
   private boolean lastWasUncoded;
 
@@ -159,7 +163,7 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean shortHop = timing.isShort();
     if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
       probedAt = now;
-      return new Frame.Probe(false);
+      return invites(window, timing, now) ? new Frame.Invitation() : new Frame.Probe(false);
     }
     if (silent) {
       Frame notice = notice(window, timing, now);
@@ -202,6 +206,15 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
+  }
+
+  /** A long hop sends the reminder at its full rate anyway. */
+  private boolean invites(Window window, Timing timing, long now) {
+    return !answeredOnly
+        && timing.isShort()
+        && window.to().equals(neighbour)
+        && lanes.contains(CustodyQueue.reminders(neighbour))
+        && timing.isAnsweredAtOnce(now);
   }
 
   /** It may be silent only because its plan has run out, and a notice brings it the next. */
@@ -268,6 +281,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   void report(Frame.Report report, long now) {
     answered(now);
+    answeredOnly = false;
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
       session.report(report, now);
@@ -275,6 +289,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   void answered(long now) {
+    answeredOnly |= silent;
     answeredAt = now;
     setSilent(false);
   }

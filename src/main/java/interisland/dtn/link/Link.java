@@ -233,6 +233,9 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
+    if (opened.frame() instanceof Frame.Invitation) {
+      answerOutsidePlan(neighbour, now);
+    }
     if (!isData(opened.frame())) {
       activate(neighbour, BUSY_POLL_MS);
     } else if (neighbour.receiver.hasWork()) {
@@ -393,10 +396,8 @@ public final class Link {
       double spareIn = neighbour.sender.spareWaitMs(window, neighbour.timing);
       return pollMs(Math.min(spareIn, neighbour.receiver.waitMs(now)));
     }
-    for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
-      byte[] datagram = envelopes.wrap(topology, voice, neighbour.name, frame, now);
+    for (byte[] datagram : datagrams(neighbour, frame, now)) {
       pacer.sent(window, datagram.length);
-      neighbour.sent(frame, datagram.length);
       if (isData(frame)) {
         node.wire().send(window.to(), datagram);
       } else {
@@ -404,6 +405,28 @@ public final class Link {
       }
     }
     return 0;
+  }
+
+  /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
+  private void answerOutsidePlan(Neighbour neighbour, long now) {
+    if (leading
+        && !keeper.isFull()
+        && topology.knows(neighbour.name)
+        && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
+      datagrams(neighbour, new Frame.Probe(true), now)
+          .forEach(datagram -> node.wire().answer(neighbour.name, datagram));
+    }
+  }
+
+  /** They count as sent. */
+  private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
+    List<byte[]> datagrams = new ArrayList<>();
+    for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
+      byte[] datagram = envelopes.wrap(topology, voice, neighbour.name, frame, now);
+      neighbour.sent(frame, datagram.length);
+      datagrams.add(datagram);
+    }
+    return datagrams;
   }
 
   /** The real time to let pass for something that falls due after so much mission time. */

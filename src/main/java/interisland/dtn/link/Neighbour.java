@@ -51,7 +51,7 @@ final class Neighbour {
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
-      case Frame.Probe _ -> receiver.probed();
+      case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
       case Frame.News news -> outages.heard(name, news.outages());
       case Frame.Query _ -> outages.asked(name);
     }
@@ -82,6 +82,7 @@ final class Neighbour {
 
   private static boolean mayRevive(Frame frame) {
     return frame instanceof Frame.Probe
+        || frame instanceof Frame.Invitation
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
 

@@ -107,6 +107,17 @@ final class Timing {
     }
   }
 
+  /** Whether the contact back will be open for a while when what leaves now arrives. */
+  boolean isAnsweredAtOnce(long now) {
+    long arrival = now + roundTrip / 2;
+    return topology
+        .routes()
+        .plan()
+        .current(neighbour, topology.self(), arrival)
+        .filter(back -> back.endMs() - arrival > MARGIN_MS)
+        .isPresent();
+  }
+
   /** Empty if the plan has no way there and back. */
   Optional<Answer> answer(long sentAt) {
     Route there = topology.between(topology.self(), neighbour, sentAt).orElse(null);

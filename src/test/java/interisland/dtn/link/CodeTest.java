@@ -101,7 +101,8 @@ class CodeTest {
           case Frame.Repair repair -> inbound.repair(repair, 0);
           case Frame.Spare spare -> inbound.spare(spare, 0, 0);
           case Frame.Report report -> Ranges.read(report.kept());
-          case Frame.Probe _, Frame.News _, Frame.Query _ -> inbound.report(0, false);
+          case Frame.Probe _, Frame.Invitation _, Frame.News _, Frame.Query _ ->
+              inbound.report(0, false);
         }
       } catch (MalformedException e) {
         assertThat(e).message().isNotBlank();
