@@ -11,6 +11,8 @@ import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.LastShown;
+import interisland.origin.serial.ReusedSerials;
+import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -43,10 +45,15 @@ public final class Endings {
       int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
 
   /** What {@link Endings#firstSerial} reads of the state. */
-  record Numbering(OptionalInt last, int leap) {
+  record Numbering(OptionalInt last, int leap, int format) {
     int firstSerial(int proposed) {
       int shown = last.orElse(proposed - 1);
-      return (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+      int first = (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+      if (format < 4 || last.isEmpty() || Serials.isNewer(first, shown)) {
+        return first;
+      }
+      // The proposal and the leap together would go half way round the circle.
+      return shown + Math.max(proposed - shown, leap + 1);
     }
   }
 
@@ -66,6 +73,14 @@ public final class Endings {
       return OptionalInt.of(shown.serial());
     }
     return ending == null ? OptionalInt.empty() : OptionalInt.of(ending.serial);
+  }
+
+  /** Whether a secondary may have this serial of a zone from another history than the present. */
+  public Reuse reuseOf(Name apex, int serial) {
+    Reuse noted = ReusedSerials.of(replica.store(), apex, serial);
+    Zone zone = replica.zones().snapshot().get(apex);
+    boolean leapt = zone != null && SerialGuard.isNumberedBy(replica.island(), zone) && leaps() > 0;
+    return noted == Reuse.NONE && leapt ? Reuse.UNLIKELY : noted;
   }
 
   /** Whether these records are known not to be those that the apex last had. */
@@ -90,7 +105,8 @@ public final class Endings {
     OptionalInt last = lastSerial(apex);
     // Half the range or more would lead back past a serial that is known to have been shown.
     boolean inFull = replica.format() > 3 && (owed < Integer.MAX_VALUE || last.isEmpty());
-    return new Numbering(last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)));
+    return new Numbering(
+        last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)), replica.format());
   }
 
   /** Refuses if no serial is newer than all that the apex may have shown (RFC 1982). */

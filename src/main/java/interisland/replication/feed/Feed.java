@@ -186,6 +186,9 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> withdrawn = new TreeSet<>();
 
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    ForgottenZones.@Nullable Question forgottenAsked;
+
     /**
      * Of our own feed: the islands that hold transactions which we have forgotten in this epoch.
      */
@@ -295,7 +298,9 @@ final class Feed {
   @Nullable Zone held(long id) {
     Listing listing = catalog.get(id);
     Zone zone =
-        listing == null || (!own && holdings.get(id) == null) ? null : context.zone(listing.apex());
+        listing == null || (own ? listing.hasMoved() : holdings.get(id) == null)
+            ? null
+            : context.zone(listing.apex());
     return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
   }
 

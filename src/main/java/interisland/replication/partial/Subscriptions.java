@@ -230,7 +230,7 @@ final class Subscriptions implements Ledger.Listener {
    * hidden zones, so what it says of their names is never told.
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
-    if (isHeldBack(zone)) {
+    if (isHeldBack(zone) || (!zone.whole() && lists.isHidingInDoubt(zone.apex(), name))) {
       return null;
     }
     Zone nearest =
@@ -254,14 +254,13 @@ final class Subscriptions implements Ledger.Listener {
 
   /** Whether requests for its names must wait, after a restore, a new founding or a move. */
   boolean isHeldBack(Zone zone) {
-    return SerialGuard.isHeldBack(replica.island(), zone)
-        || (zone.whole() && lists.isHidingInDoubt(zone.apex()));
+    return SerialGuard.isHeldBack(replica.island(), zone) || lists.isHidingInDoubt(zone.apex());
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */
   void released(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (replica.format() > 2 && zone != null && zone.whole() && isOffered(zone)) {
+    if (zone != null && replica.format() > (zone.whole() ? 2 : 3) && isOffered(zone)) {
       replaced(apex, false);
     }
   }

@@ -56,7 +56,9 @@ class PeerEnvelopeTest {
               INCARNATION,
               2,
               List.of(new Alarm("disk-failed", "a", "why")),
-              true),
+              true,
+              new PeerMessage.Doubt(
+                  Set.of("TICKET/1"), new Operation.Compare(3, List.of(new byte[] {7, 1, 2})))),
           new PeerMessage.Behind(5),
           new PeerMessage.Fetch(-1, true),
           new PeerMessage.Offer(
@@ -67,6 +69,9 @@ class PeerEnvelopeTest {
           new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
+          new PeerMessage.Unheard(),
+          new PeerMessage.AskNoted(-2, new Operation.Replacing("old", MEMBER), true),
+          new PeerMessage.Noted(-2, true),
           new PeerMessage.Digest(
               9, Set.of("zones"), new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
           new PeerMessage.Digest(
