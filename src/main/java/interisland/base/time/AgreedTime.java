@@ -48,16 +48,18 @@ public record AgreedTime(
     known.keySet().retainAll(voters);
     long held = leaps ? afterLeap(reading, format) : offset;
     long reached = reachedByMajority(known, voters).orElse(held);
+    // What a leap gives back was counted twice, however long it has stood.
+    long lowest = format > 3 ? Math.min(floor, held) : floor;
     long next =
-        Math.max(floor, format > 3 ? Math.max(reached, stays(held, known, voters)) : reached);
+        Math.max(lowest, format > 3 ? Math.max(reached, stays(held, known, voters)) : reached);
     if (format > 3 && next > offset) {
       // An absent gateway's offset is from before this time passed. One that runs reports again.
       known.values().removeIf(clock -> clock < next - reading.tolerance);
     }
     long now = Math.max(elapsed, reading.elapsed);
     long since = Math.abs(next - offset) > reading.tolerance ? now : offsetSince;
-    boolean settles = now - since >= SETTLES_AFTER_MS && next > floor + reading.tolerance;
-    return new AgreedTime(now, next, settles ? next : floor, since, known);
+    boolean settles = now - since >= SETTLES_AFTER_MS && next > lowest + reading.tolerance;
+    return new AgreedTime(now, next, settles ? next : lowest, since, known);
   }
 
   /**

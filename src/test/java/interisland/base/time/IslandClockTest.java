@@ -55,4 +55,22 @@ class IslandClockTest {
     time = time.after(new AgreedTime.Reading(node, START + SKIP, SKIP, 1000), voters, format);
     assertThat(time.offset()).isEqualTo(skips * SKIP);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "4,0"})
+  void aLeapTakesBackAnOffsetThatHasStoodForADay(int format, int skips) {
+    List<String> voters = List.of("a", "b", "c");
+    long later = START + AgreedTime.SETTLES_AFTER_MS;
+    AgreedTime time = AgreedTime.from(START);
+    for (long elapsed : List.of(START, later)) {
+      for (String each : List.of("a", "b", "a")) {
+        time = time.after(new AgreedTime.Reading(each, elapsed, SKIP, 1000), voters, format);
+      }
+    }
+    assertThat(time.floor()).isEqualTo(SKIP);
+
+    time = time.after(new AgreedTime.Reading("c", later + SKIP, 0, 1000), voters, format);
+    time = time.after(new AgreedTime.Reading("a", later + SKIP, 0, 1000), voters, format);
+    assertThat(time.offset()).isEqualTo(skips * SKIP);
+  }
 }
