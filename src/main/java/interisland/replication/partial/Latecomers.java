@@ -14,8 +14,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The new names that were asked for during a {@link Sweep}. They join its seal, since the next may
- * be a whole sweep away. Their requests stay queued, and are answered as usual afterwards.
+ * The new names that were asked for during a {@link Sweep}, or that its aliases lead to. They join
+ * its seal, since the next may be a whole sweep away. Their requests stay queued, and are answered
+ * as usual afterwards.
  *
  * @param passed how many of the held-up requests have been looked at
  * @param room how many more names may join. A sweep at most doubles, so a flood cannot keep it from
@@ -50,7 +51,8 @@ record Latecomers(long passed, long room) {
       }
       looked++;
       Name name = request.name();
-      if (request.kind() == NameRequest.Kind.ASK
+      boolean follows = replica.format() > 3 && request.kind() == NameRequest.Kind.FOLLOW;
+      if ((follows || request.kind() == NameRequest.Kind.ASK)
           && homes.of(name).stream().anyMatch(home -> home.apex().equals(apex))
           && subscriptions.watches.get(new Subscription(subscriber.island, apex, name)) == null) {
         Verdict verdict = subscriptions.verdictToTell(version, name);
@@ -64,8 +66,10 @@ record Latecomers(long passed, long room) {
     section.addAll(items.values());
     // Large verdicts use up the room sooner, as each takes the link for longer.
     long left = room - items.size() - work;
-    return replica.format() > 3 && left > 0 && looked < subscriber.heldUp.size()
-        ? new Latecomers(looked, left)
-        : null;
+    // The targets of this section's aliases are queued only when it is sent.
+    boolean more =
+        looked < subscriber.heldUp.size()
+            || section.stream().anyMatch(item -> ReplyWriter.target(item) != null);
+    return replica.format() > 3 && left > 0 && more ? new Latecomers(looked, left) : null;
   }
 }

@@ -347,6 +347,8 @@ final class ReplyWriter {
       if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
         work++;
         subscribe(target, false, turn, depth + 1);
+      } else if (target != null && depth < MAX_ALIAS_DEPTH && replica.format() > 3) {
+        subscriber.asked.add(NameRequest.of(NameRequest.Kind.FOLLOW, target, Turn.LAST));
       }
     }
   }
@@ -445,6 +447,10 @@ final class ReplyWriter {
   private void refuse(Name name) {
     homeless.add(name);
     bytes += name.length();
+  }
+
+  static @Nullable Name target(Item item) {
+    return item.verdict() == null ? null : target(item.name(), item.verdict());
   }
 
   /** Where an alias leads, if the name is one. */

@@ -16,7 +16,9 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +166,7 @@ final class Sweep {
     }
     ReplySection section = ReplySection.read(new ByteReader(step.section()));
     Served served = subscriber.served(apex);
+    Set<Name> targets = new LinkedHashSet<>();
     for (Item item : section.items()) {
       Subscription subscription = new Subscription(subscriber.island, apex, item.name());
       State state = subscriptions.watches.get(subscription);
@@ -180,7 +183,16 @@ final class Sweep {
         State after = new State(hash, state.owed(), state.marked(), state.others());
         subscriptions.watches.replace(subscription, state, after);
         subscriptions.mark(subscription);
+        Name target = ReplyWriter.target(item);
+        if (target != null && replica.format() > 3) {
+          targets.add(target);
+        }
       }
+    }
+    // No later look finds these aliases changed, so their targets are asked for here.
+    for (Name target : targets) {
+      TurnQueue queue = target.isWithin(apex) ? subscriber.heldUp : subscriber.asked;
+      queue.add(NameRequest.of(NameRequest.Kind.FOLLOW, target, Turn.LAST));
     }
     ReplySection.Seal seal =
         section.end() instanceof ReplySection.Seal end ? served.seal(end) : null;

@@ -6,12 +6,14 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.ticket.Island;
 import interisland.zone.Zone;
+import interisland.zone.lookup.Answer.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +72,41 @@ class SweepTest {
     world.scheduler.runFor(45_000);
     assertThat(checkedSerial()).isEqualTo(202);
     assertThat(mars.partials.names()).isEqualTo(NAMES + 3);
+    assertThat(mars.replica.state.alarms().active()).isEmpty();
+  }
+
+  @Test
+  void anAliasThatMovesDuringASweepBringsItsChain() {
+    earth.create("earth.", wildcard(0));
+    earth.create("other.earth.");
+    for (int i = 0; i < 20; i++) {
+      earth.edit(
+          "earth.",
+          "+al%d.earth. 60 IN CNAME 0.cdn.earth.".formatted(i),
+          "+via%d.earth. 60 IN CNAME to%d.%searth.".formatted(i, i, i % 2 == 0 ? "" : "other."));
+      Name alias = Name.of("al" + i + ".earth");
+      mars.replica.entry(() -> mars.partials.want(alias, Type.A, false));
+    }
+    mars.replica.entry(
+        () ->
+            IntStream.range(0, NAMES)
+                .forEach(i -> mars.partials.want(Name.of(i + ".cdn.earth"), Type.A, false)));
+    world.settle();
+    world.network.bytesPerSecond = 10_000;
+
+    for (int second = 0; second < 100; second++) {
+      earth.edit("earth.", "-" + wildcard(second), "+" + wildcard(second + 1));
+      if (second % 5 == 0) {
+        String alias = "al" + second / 5 + ".earth. 60 IN CNAME ";
+        earth.edit(
+            "earth.", "-" + alias + "0.cdn.earth.", "+" + alias + "via" + second / 5 + ".earth.");
+      }
+      world.scheduler.runFor(1000);
+    }
+    world.scheduler.runFor(90_000);
+
+    assertThat(IntStream.range(0, 20))
+        .allMatch(i -> mars.lookUp("al" + i + ".earth").status() == Status.NXDOMAIN);
     assertThat(mars.replica.state.alarms().active()).isEmpty();
   }
 
