@@ -33,6 +33,7 @@ final class Asking {
 
   private final Transport post;
   private final Holdings holdings;
+  final Expiry expiry;
 
   private final ReplicaDrafts drafts;
   private final Leftovers leftovers;
@@ -56,13 +57,16 @@ final class Asking {
     this.replica = replica;
     this.post = post;
     this.holdings = holdings;
+    expiry = new Expiry(replica, holdings, this::origin);
 
     drafts = new ReplicaDrafts(replica);
     repairs = new Repairs(replica);
     isIsland = lists::isIsland;
     leftovers = new Leftovers(replica, lists, holdings, drafts, repairs, listener);
     recovery = new Recovery(replica, post, lists, drafts, leftovers, listener);
-    reader = new ReplyReader(replica, post, lists, holdings, drafts, recovery, leftovers, listener);
+    reader =
+        new ReplyReader(
+            replica, post, lists, holdings, expiry, drafts, recovery, leftovers, listener);
     again = new AskingAgain(replica, post);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
     post.listen(Transport.Channel.REPLY, new Replies());
@@ -227,7 +231,7 @@ final class Asking {
     if (fillsMessage(origin)) {
       replica.makeView();
     }
-    post.send(island, channel, origin.writeMessage(maxBytes, format));
+    post.send(island, channel, origin.writeMessage(maxBytes, format, expiry));
     requestsSent = Origin.requestsSent(replica.store());
   }
 

@@ -23,13 +23,46 @@ final class Holdings {
 
   static final byte[] PREFIX = PartialTable.HELD.key().toBytes();
 
+  /**
+   * How far a name's {@link Expiry} has got, from format 4. The order is part of the disk format.
+   */
+  enum Stage {
+    HELD,
+    /** A request to forget it is queued. */
+    IDLE,
+    /** That request has left. */
+    TOLD,
+    /** It has been used since, so no such request may leave. */
+    RECALLED;
+
+    boolean isLeaving() {
+      return this == IDLE || this == TOLD;
+    }
+  }
+
   /** One row. */
-  record Holding(HeldName held, long usedAt, String origin) {
+  record Holding(HeldName held, long usedAt, String origin, Stage stage) {
+    @SuppressWarnings("EnumOrdinal") // the order is the format
     static Holding of(Page.Row row) {
       Name apex = Name.fromWire(row.key(), PREFIX.length);
       Name name = Name.fromWire(row.key(), PREFIX.length + apex.length());
       ByteReader in = new ByteReader(row.value());
-      return new Holding(new HeldName(apex, name), in.varint(), in.text());
+      return new Holding(
+          new HeldName(apex, name),
+          in.varint(),
+          in.text(),
+          in.remaining() == 0 ? Stage.HELD : Stage.values()[in.u8()]);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // the order is the format
+    private byte[] value() {
+      ByteWriter out = new ByteWriter().varint(usedAt).text(origin);
+      return (stage == Stage.HELD ? out : out.u8(stage.ordinal())).toBytes();
+    }
+
+    /** Whether a use at this time is worth a write. */
+    boolean isUseNews(long now) {
+      return stage.isLeaving() || now - usedAt > GRAIN_MS;
     }
   }
 
@@ -46,22 +79,22 @@ final class Holdings {
   }
 
   void put(HeldName held, String origin, long now) {
-    byte[] key = key(held);
-    if (store.get(key) == null) {
+    Holding before = get(held);
+    if (before == null) {
       NameCount.add(store, 1);
     }
-    store.put(key, new ByteWriter().varint(now).text(origin).toBytes());
+    Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;
+    store.put(key(held), new Holding(held, now, origin, stage).value());
+  }
+
+  void setStage(Holding holding, Stage stage) {
+    store.put(
+        key(holding.held),
+        new Holding(holding.held, holding.usedAt, holding.origin, stage).value());
   }
 
   void remove(HeldName held) {
     NameCount.delete(store, key(held));
-  }
-
-  void touch(HeldName held, long now) {
-    Holding holding = get(held);
-    if (holding != null && now - holding.usedAt > GRAIN_MS) {
-      put(held, holding.origin, now);
-    }
   }
 
   /** Removes the rows of a zone, which are this many. */

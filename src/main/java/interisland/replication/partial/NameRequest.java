@@ -27,7 +27,10 @@ record NameRequest(Kind kind, Name name, Name apex, Turn turn, @Nullable Compari
     /** Subscribe to the name, and reply even if it is subscribed already. */
     ASK,
     FORGET,
-    /** Subscribe to the name. An origin tells itself so when a name moves to another zone. */
+    /**
+     * Subscribe to the name. An origin tells itself so when a name moves to another zone, and an
+     * asker sends it for a name that it uses after a {@link #FORGET}.
+     */
     FOLLOW,
     /** The name is an apex. Send every subscribed name of its zone afresh. */
     RESEND

@@ -160,6 +160,11 @@ final class Origin {
     unsent.add(new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST));
   }
 
+  /** Subscribes to a name again, behind the request to forget it. */
+  void follow(Name name) {
+    unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, Turn.LAST));
+  }
+
   boolean isOutstanding(Name name) {
     return store.get(key(name)) != null;
   }
@@ -179,7 +184,7 @@ final class Origin {
   }
 
   /** Takes queued requests for one message in the format that the origin reads. */
-  byte[] writeMessage(int maxBytes, int format) {
+  byte[] writeMessage(int maxBytes, int format, Expiry expiry) {
     ByteWriter message = NameRequest.startMessage(format, Math.max(1, replica.time()));
     long sent = requestsSent(store);
     int names = 0;
@@ -195,6 +200,9 @@ final class Origin {
         }
         put(request.name(), wanted.sent(Math.max(1, replica.time())));
         sent++;
+      } else if (request.kind() == NameRequest.Kind.FORGET
+          && !expiry.confirmForget(this, request)) {
+        continue;
       }
       message.raw((format == 1 ? request.withoutTurn() : request).toBytes());
     } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy, 2));

@@ -340,14 +340,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
   /** Keeps the held names of an answer for at least as long as an answered ticket is kept. */
   public void pin(Answer answer) {
-    for (Answer.Source source : answer.zones()) {
-      Zone zone = source.zone();
-      for (Name name : answer.chain()) {
-        if (!zone.whole() && name.isWithin(zone.apex())) {
-          holdings.touch(new HeldName(zone.apex(), name), replica.elapsed());
-        }
-      }
-    }
+    asking.expiry.use(answer);
   }
 
   /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
@@ -513,7 +506,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
   private void review(PartialCommand.Review review) {
     long now = replica.elapsed();
-    review.used().forEach(held -> holdings.touch(held, now));
+    review.used().forEach(asking.expiry::use);
     for (HeldName held : review.idle()) {
       Holdings.Holding holding = holdings.get(held);
       if (holding != null && now - holding.usedAt() > Holdings.IDLE_MS) {
@@ -523,22 +516,11 @@ public final class Partials implements StateModule<PartialCommand> {
     }
   }
 
-  /** Another island's name stays, and stays current, until its origin's reply drops it. */
-  private void letGo(HeldName held, boolean evenIfWatched) {
+  private void letGo(HeldName held, boolean ordered) {
     Holdings.Holding holding = holdings.get(held);
     if (holding != null && !holding.origin().equals(replica.island())) {
-      Origin origin = asking.origin(holding.origin());
-      origin.forget(held.apex(), held.name());
-      // No reply is taken from an origin that has lost the zone, and a name whose subscription
-      // ended while its zone was whole gets none.
-      Zones zones = replica.zones().snapshot();
-      Zone zone = zones.get(held.apex());
-      boolean fetched = zone != null && !zone.whole() && zone.verdict(held.name()) != null;
-      if (replica.format() > 3 && !(fetched && Leftovers.speaksFor(origin, zones, held.apex()))) {
-        holdings.remove(held);
-      }
-    } else if (holding != null
-        && (evenIfWatched || !subscriptions.isWatched(held.apex(), held.name()))) {
+      asking.expiry.letGo(holding, ordered);
+    } else if (holding != null && (ordered || !subscriptions.isWatched(held.apex(), held.name()))) {
       resolver.unused(held.apex(), held.name());
     }
   }

@@ -48,6 +48,7 @@ final class ReplyReader {
   private final Transport post;
   private final ZoneLists lists;
   private final Holdings holdings;
+  private final Expiry expiry;
   private final Floors floors;
   private final Repairs repairs;
   private final AskingAgain again;
@@ -63,6 +64,7 @@ final class ReplyReader {
       Transport post,
       ZoneLists lists,
       Holdings holdings,
+      Expiry expiry,
       ReplicaDrafts drafts,
       Recovery recovery,
       Leftovers leftovers,
@@ -71,6 +73,7 @@ final class ReplyReader {
     this.post = post;
     this.lists = lists;
     this.holdings = holdings;
+    this.expiry = expiry;
     floors = new Floors(replica.store());
     again = new AskingAgain(replica, post);
     repairs = new Repairs(replica);
@@ -475,6 +478,15 @@ final class ReplyReader {
       holdings.remove(held);
     } else if (added || item.asked()) {
       holdings.put(held, origin.island, replica.elapsed());
+    }
+    if (replica.format() > 3 && item.verdict() != null) {
+      if (item.asked()) {
+        expiry.use(held);
+      }
+      Name target = ReplyWriter.target(item);
+      if (target != null) {
+        expiry.useTarget(target);
+      }
     }
     if (item.asked()) {
       listener.arrived(item.name(), origin.answered(item.name()) ? Arrival.REPLY : Arrival.OTHER);

@@ -1,25 +1,27 @@
 package interisland.replication.partial;
 
+import interisland.zone.lookup.Uses;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which held names this node's lookups have read lately: one bit for each name's hash. Any thread
  * may note a use, without locking; a bit lost in a race is set again by the next use. Names that
- * share a bit keep each other alive, but only until the next period mixes the hashes anew.
+ * share a bit keep each other alive, but only until the next period mixes the hashes anew. Whole
+ * zones have bits of their own, so that their many names keep no others alive.
  */
-public final class Usage implements LongConsumer {
+public final class Usage implements Uses {
   private static final int INDEX_BITS = 22;
 
   /** One period's marks. */
   record Marks(long[] bits, long multiplier) {
-    private int index(long hash) {
-      return (int) ((hash * multiplier) >>> (Long.SIZE - INDEX_BITS));
+    private int index(long hash, boolean whole) {
+      return (int) ((hash * multiplier) >>> (Long.SIZE - INDEX_BITS))
+          | (whole ? 1 << INDEX_BITS : 0);
     }
 
-    boolean has(long hash) {
-      int index = index(hash);
+    boolean has(long hash, boolean whole) {
+      int index = index(hash, whole);
       return (bits[index >>> 6] & (1L << index)) != 0;
     }
   }
@@ -27,13 +29,21 @@ public final class Usage implements LongConsumer {
   private volatile Marks marks = blank(1);
   private final AtomicBoolean news = new AtomicBoolean();
 
-  /** Notes the use of the name with this {@link Name#hash}. */
   @Override
   public void accept(long hash) {
+    note(hash, false);
+  }
+
+  @Override
+  public void acceptInWhole(long hash) {
+    note(hash, true);
+  }
+
+  private void note(long hash, boolean whole) {
     Marks current = marks;
     // Reading first keeps a popular name's cache line shared between cores.
-    if (!current.has(hash)) {
-      int index = current.index(hash);
+    if (!current.has(hash, whole)) {
+      int index = current.index(hash, whole);
       current.bits[index >>> 6] |= 1L << index;
       news.set(true);
     }
@@ -52,6 +62,6 @@ public final class Usage implements LongConsumer {
   }
 
   private static Marks blank(long multiplier) {
-    return new Marks(new long[(1 << INDEX_BITS) / Long.SIZE], multiplier);
+    return new Marks(new long[(2 << INDEX_BITS) / Long.SIZE], multiplier);
   }
 }

@@ -4,8 +4,10 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.Replica;
+import interisland.dns.Name;
 import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +56,9 @@ final class UsageReview {
     for (Page.Row row : page.rows()) {
       Holding holding = Holding.of(row);
       long unusedMs = now - holding.usedAt();
-      if (marks.has(holding.held().name().hash())) {
-        if (unusedMs > Holdings.GRAIN_MS) {
+      long hash = holding.held().name().hash();
+      if (marks.has(hash, false) || (marks.has(hash, true) && isWhole(holding.held().apex()))) {
+        if (holding.isUseNews(now)) {
           used.add(holding.held());
         }
       } else if (daily
@@ -74,5 +77,10 @@ final class UsageReview {
     } else {
       from = next;
     }
+  }
+
+  private boolean isWhole(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    return zone != null && zone.whole();
   }
 }

@@ -10,10 +10,10 @@ import interisland.dns.access.SignedRequests;
 import interisland.ticket.TicketIssuer;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
+import interisland.zone.lookup.Uses;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class RequestDispatcher {
   final Forwarding forwarding;
   private final Loop loop;
   private final SignedRequests exchange;
-  private final LongConsumer used;
+  private final Uses used;
   private final Counters counters = new Counters();
   private final QueryProcessor respondent;
 
@@ -42,7 +42,7 @@ public final class RequestDispatcher {
       TicketIssuer desk,
       SignedRequests exchange,
       MissionClock clock,
-      LongConsumer used) {
+      Uses used) {
     this.fence = fence;
     this.loop = loop;
     this.access = access;

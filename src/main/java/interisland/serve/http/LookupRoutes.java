@@ -15,9 +15,9 @@ import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Uses;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 import tools.jackson.databind.node.ArrayNode;
@@ -44,12 +44,12 @@ public final class LookupRoutes implements RouteGroup {
   private final Views views;
   private final TicketIssuer desk;
   private final TicketReader counter;
-  private final LongConsumer usage;
+  private final Uses usage;
   private final InboxHolds holds = new InboxHolds();
 
   /** The consumer notes each held name that a lookup reads. */
   public LookupRoutes(
-      Replica replica, Views views, TicketIssuer desk, TicketReader counter, LongConsumer usage) {
+      Replica replica, Views views, TicketIssuer desk, TicketReader counter, Uses usage) {
     this.replica = replica;
     this.views = views;
     this.desk = desk;

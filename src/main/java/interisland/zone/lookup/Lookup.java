@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 
 /** Looks a name up for a caller that wants records and not a DNS message. Any thread may call. */
 public final class Lookup {
@@ -23,11 +22,11 @@ public final class Lookup {
   /**
    * The same, for a client.
    *
-   * @param used takes the hash of each name that is found in a partial replica
+   * @param used hears of each name that is found
    * @param sized takes each record's size before it is copied, and may refuse by throwing
    */
   public static Answer answer(
-      Zones zones, Name name, int type, long now, LongConsumer used, IntConsumer sized) {
+      Zones zones, Name name, int type, long now, Uses used, IntConsumer sized) {
     return answer(new Walk(used), zones, name, type, now, sized);
   }
 

@@ -8,7 +8,6 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer.Status;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Rcode;
@@ -50,7 +49,7 @@ public final class Responder {
   }
 
   /** Reports the hash of each name that is found in a partial replica. */
-  public Responder(LongConsumer used) {
+  public Responder(Uses used) {
     walk = new Walk(used);
     out = new ResponseWriter(walk.questionName());
   }

@@ -13,7 +13,6 @@ import interisland.zone.lookup.Answer.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -27,7 +26,7 @@ final class Walk {
 
   static final int STALE_TTL = 30;
 
-  private final LongConsumer used;
+  private final Uses used;
   private final int format;
   private final ChainStep first = new ChainStep();
   private final OverrideParents overrideParents = new OverrideParents();
@@ -53,12 +52,12 @@ final class Walk {
   private int maxReplyBytes;
 
   /** A walk for clients. */
-  Walk(LongConsumer used) {
+  Walk(Uses used) {
     this(used, Integer.MAX_VALUE);
   }
 
   /** A command must find what the oldest member of an island in this format does. */
-  Walk(LongConsumer used, int format) {
+  Walk(Uses used, int format) {
     this.format = format;
     this.used = used;
   }
@@ -330,7 +329,9 @@ final class Walk {
       return null;
     }
     Kind kind = zone.find(link.name, link.length, link.hash, link.node);
-    if (kind != null && !zone.whole()) {
+    if (zone.whole()) {
+      used.acceptInWhole(link.hash);
+    } else if (kind != null) {
       used.accept(link.hash);
     }
     return kind;

@@ -1,0 +1,11 @@
+package interisland.zone.lookup;
+
+/** Hears of the names that lookups read, each by its {@link interisland.dns.Name#hash}. */
+@FunctionalInterface
+public interface Uses {
+  /** A name was found in a partial zone. */
+  void accept(long hash);
+
+  /** A name was read from a whole zone, where it may have been fetched before. */
+  default void acceptInWhole(long hash) {}
+}
