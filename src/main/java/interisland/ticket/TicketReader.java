@@ -10,6 +10,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -211,7 +212,21 @@ public final class TicketReader {
   }
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {
-    return withZones(page.stream().map(this::slip).toList());
+    List<String> refused =
+        page.stream().filter(tickets::awaitsRefusal).map(book().ids::id).toList();
+    if (refused.isEmpty()) {
+      return withZones(page.stream().map(this::slip).toList());
+    }
+    // If the log takes nothing, the other tickets are shown all the same.
+    return replica
+        .propose(new TicketCommand.Refuse(refused))
+        .handleAsync(
+            (_, _) -> page.stream().map(this::current).map(this::slip).toList(), replica.loop())
+        .thenComposeAsync(this::withZones, replica.loop());
+  }
+
+  private Ticket current(Ticket ticket) {
+    return Objects.requireNonNullElse(book().find(book().ids.id(ticket)), ticket);
   }
 
   private Slip slip(Ticket ticket) {

@@ -12,6 +12,7 @@ import interisland.replication.partial.PartialCommand;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,29 @@ class AnsweredTicketsTest {
     mars.edit("mars.", "+h.mars. 60 IN A 10.4.0.1");
     world.settle();
     assertThat(mars.records("a.earth.")).isEmpty();
+  }
+
+  @Test
+  void aNameThatGrowsTooLargeIsRefusedAndNotAskedForAgain(@TempDir Path folder) {
+    String id = mars.ask("a.earth.");
+    world.settle();
+    earth.edit(
+        "earth.",
+        IntStream.range(0, 2500)
+            .mapToObj(i -> "+a.earth. 60 IN TXT " + i + "x".repeat(240))
+            .toArray(String[]::new));
+    world.settle();
+    world.settle();
+    long requests = mars.partials.requestsSent();
+
+    var slip = mars.replica.await(mars.counter.ticket(id)).slips().getFirst();
+    assertThat(slip.isAnsweredBy(mars.lookUp("a.earth."))).isTrue();
+    mars.replica.restart(folder);
+    world.settle();
+    assertThat(mars.replica.await(mars.counter.ticket(id)).slips()).containsExactly(slip);
+    assertThat(slip.homeless()).isTrue();
+    assertThat(slip.seq()).isOne();
+    assertThat(mars.partials.requestsSent()).isEqualTo(requests);
   }
 
   @Test
