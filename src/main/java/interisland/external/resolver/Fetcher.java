@@ -41,6 +41,14 @@ final class Fetcher {
     FAILING
   }
 
+  /**
+   * The failures of a new name.
+   *
+   * @param since in elapsed time, as giving a name up cannot be undone
+   * @param successes the count of successes when its last look began
+   */
+  private record Streak(long since, long successes) {}
+
   /** New, sound and failing names each have places of their own, so that none starves another. */
   private final Agenda fetching;
 
@@ -56,8 +64,7 @@ final class Fetcher {
   /** When each held name was last confirmed, apart from what has a time of its own. */
   private final NameTimes confirmations = new NameTimes();
 
-  /** For each new name that is failing, the count of successes when its last look began. */
-  private final Map<Name, Long> successesBefore = new HashMap<>();
+  private final Map<Name, Streak> streaks = new HashMap<>();
 
   /** The number under which its commands count. */
   private final long lead;
@@ -113,7 +120,7 @@ final class Fetcher {
     refreshing.remove(name);
     retrying.remove(name);
     confirmations.remove(name);
-    successesBefore.remove(name);
+    streaks.remove(name);
   }
 
   void close() {
@@ -176,7 +183,7 @@ final class Fetcher {
   private CompletableFuture<Agenda.Next> look(Name name, int failures) {
     Entry entry = zone.entry(name);
     if (entry == null) {
-      successesBefore.remove(name);
+      streaks.remove(name);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     if (replica.format() > 1 && LocalZones.covers(zone.apex, name)) {
@@ -285,7 +292,7 @@ final class Fetcher {
     private Agenda.Next succeed(Inquiry.Finding finding) {
       successes++;
       succeededAt = beganAt;
-      successesBefore.remove(name);
+      streaks.remove(name);
       failuresInARow = 0;
       trouble = null;
       long ttlMs = finding.failures().isEmpty() ? 1000 * finding.ttlS() : 0;
@@ -306,19 +313,29 @@ final class Fetcher {
     /** A name that has no verdict has nothing to lose, and tickets that must end. */
     private CompletableFuture<Agenda.Next> failNew() {
       confirmations.remove(name);
-      Long before = successesBefore.put(name, successesAtStart);
+      long now = replica.clock().elapsed();
+      Streak before = streaks.get(name);
+      long since = before == null ? failingSince(now) : before.since;
+      streaks.put(name, new Streak(since, successesAtStart));
       if (entry.failingSince() == 0) {
         return commit(new OutsideCommand.Failed(zone.apex, name), retry());
       }
       // A success that came during this look may only mean that the resolver has just returned.
-      boolean othersWork = before != null && successesAtStart > before;
-      long failingMs = replica.clock().now() - entry.failingSince();
-      if (failingMs > (othersWork ? Math.min(bound() / 2, REFUSED_MS) : GIVE_UP_MS)) {
-        successesBefore.remove(name);
+      boolean othersWork = before != null && successesAtStart > before.successes;
+      if (now - since > (othersWork ? Math.min(bound() / 2, REFUSED_MS) : GIVE_UP_MS)) {
+        streaks.remove(name);
         return commit(
             new OutsideCommand.Abandon(zone.apex, name), new Agenda.Next(REFUSED_MS, false));
       }
       return CompletableFuture.completedFuture(retry());
+    }
+
+    /** What earlier leaders saw counts too. The log's elapsed time may have lagged a little. */
+    private long failingSince(long now) {
+      Long stored = entry.failingSinceElapsed();
+      return stored == null
+          ? now
+          : Math.min(now, stored + replica.clock().during(AgreedTime.TOLERANCE_MS));
     }
 
     private CompletableFuture<Agenda.Next> store(Renewal found, Agenda.Next next) {

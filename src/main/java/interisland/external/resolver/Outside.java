@@ -187,7 +187,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     Rank rank = ranks ? new Rank(weight, replica.position()) : null;
     if (entry != null) {
       if (ranks && weight < entry.ranked().weight()) {
-        zone.note(name, new Entry(entry.failingSince(), entry.abandoned(), rank));
+        zone.note(name, entry.with(rank));
       }
       return !entry.abandoned();
     }
@@ -198,7 +198,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
             && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
       return false;
     }
-    zone.note(name, new Entry(0, false, rank));
+    zone.note(name, new Entry(0, false, rank, null));
     showAlarms(apex);
     watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
     return true;
@@ -323,7 +323,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               apex,
               name,
               (zone, entry) -> {
-                zone.note(name, entry.with(0, false));
+                zone.note(name, entry.settled(false));
                 zone.hold(name, verdict);
                 if (replica.format() > 3) {
                   wantTargets(name, entry.ranked().weight());
@@ -334,7 +334,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               apex,
               name,
               (zone, entry) ->
-                  zone.note(name, entry.isSound() ? entry.with(replica.time(), false) : entry));
+                  zone.note(name, entry.isSound() ? entry.failingFromNow(replica) : entry));
       case OutsideCommand.Abandon(Name apex, Name name) ->
           change(
               apex,
@@ -342,7 +342,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               (zone, entry) -> {
                 if (entry.failingSince() != 0
                     && (replica.format() < 4 || zone.zone().verdict(name) == null)) {
-                  zone.note(name, entry.with(0, true));
+                  zone.note(name, entry.settled(true));
                   zone.hold(name, null);
                 }
               });

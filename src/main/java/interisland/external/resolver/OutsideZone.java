@@ -38,15 +38,29 @@ final class OutsideZone {
    *
    * @param failingSince the mission time of the first of its present failures, or 0
    * @param rank null if it was stored in format 1
+   * @param failingSinceElapsed the same moment in elapsed time, if it came in format 4
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Entry(long failingSince, boolean abandoned, @Nullable Rank rank) {
+  record Entry(
+      long failingSince,
+      boolean abandoned,
+      @Nullable Rank rank,
+      @Nullable Long failingSinceElapsed) {
     boolean isSound() {
       return failingSince == 0 && !abandoned;
     }
 
-    Entry with(long failing, boolean nowAbandoned) {
-      return new Entry(failing, nowAbandoned, rank);
+    Entry failingFromNow(Replica replica) {
+      return new Entry(
+          replica.time(), false, rank, replica.format() > 3 ? replica.elapsed() : null);
+    }
+
+    Entry settled(boolean nowAbandoned) {
+      return new Entry(0, nowAbandoned, rank, null);
+    }
+
+    Entry with(@Nullable Rank newRank) {
+      return new Entry(failingSince, abandoned, newRank, failingSinceElapsed);
     }
 
     Rank ranked() {

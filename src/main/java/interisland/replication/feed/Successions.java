@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.time.MissionClock;
 import interisland.dns.Name;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -46,13 +48,17 @@ final class Successions {
    * A zone that its new origin does not have yet.
    *
    * @param removedAt when its old origin removed it, or {@link #STILL_THERE}
+   * @param seenAt the elapsed time at which a review first saw that removal
    */
-  record Gap(Name apex, long removedAt) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Gap(Name apex, long removedAt, @Nullable Long seenAt) {}
 
   /** All that is stored. */
   record State(List<Loss> losses, List<Gap> gaps) {
     static final State NONE = new State(List.of(), List.of());
   }
+
+  private record Moment(long time, long elapsed) {}
 
   private final Context context;
   private final Registry registry;
@@ -91,13 +97,13 @@ final class Successions {
         losses.add(loss(suffix, old, context.replica().time()));
         if (owners.containsKey(suffix)) {
           // The old origin may have removed a zone here before it heard, which leaves no mark.
-          gaps.add(new Gap(suffix, context.replica().time()));
+          gaps.add(new Gap(suffix, context.replica().time(), null));
         }
       }
     }
     losses.replaceAll(loss -> loss(loss.suffix, loss.island, loss.at));
     // None is closed here, since only a review may take the marks of moves out of our own list.
-    adopt(new State(losses, gaps(gaps, losses, context.replica().time(), true)));
+    adopt(new State(losses, gaps(gaps, losses, logged(), true)));
   }
 
   /** Whether a review would change anything. It is for the leader, and looks only now and then. */
@@ -108,9 +114,10 @@ final class Successions {
     }
     long listings = registry.feeds.values().stream().mapToLong(feed -> feed.catalog.size()).sum();
     nextLookNanos = nanos + (PAUSE_MS + listings / LISTINGS_A_MS) * 1_000_000;
+    MissionClock clock = context.replica().clock();
     return areClaimsOutdated()
         || (registry.settings.successions != null
-            && (!reviewed(context.replica().clock().now()).equals(state())
+            && (!reviewed(new Moment(clock.now(), clock.elapsed())).equals(state())
                 || !spentMarks().isEmpty()));
   }
 
@@ -125,7 +132,7 @@ final class Successions {
 
   /** Brings the state in step with the lists. Returns the own listings that must go. */
   List<Name> review() {
-    adopt(reviewed(context.replica().time()));
+    adopt(reviewed(logged()));
     return spentMarks();
   }
 
@@ -211,7 +218,11 @@ final class Successions {
             .toList();
   }
 
-  private State reviewed(long now) {
+  private Moment logged() {
+    return new Moment(context.replica().time(), context.replica().elapsed());
+  }
+
+  private State reviewed(Moment now) {
     List<Loss> losses = state().losses;
     return new State(
         losses.stream()
@@ -235,9 +246,12 @@ final class Successions {
     return registry.topology().isIsland(loss.island) && heardAt(loss.island, loss.at) < loss.at;
   }
 
-  private List<Gap> gaps(List<Gap> known, List<Loss> losses, long now, boolean withReplicas) {
+  private List<Gap> gaps(List<Gap> known, List<Loss> losses, Moment moment, boolean withReplicas) {
+    long now = moment.time;
     SortedMap<Name, Long> removals = new TreeMap<>();
+    Map<Name, Gap> before = new HashMap<>();
     for (Gap gap : known) {
+      before.put(gap.apex, gap);
       removals.put(gap.apex, gap.removedAt == STILL_THERE ? now : gap.removedAt);
     }
     for (Loss loss : losses) {
@@ -253,13 +267,18 @@ final class Successions {
     removals.forEach(
         (apex, time) -> {
           String owner = owner(apex);
+          Gap old = before.get(apex);
+          Long seenAt = old != null && old.removedAt == time ? old.seenAt : null;
+          long since = Objects.requireNonNullElse(seenAt, moment.elapsed);
           boolean mayCome =
               time == STILL_THERE
+                  // A clock that steps forward ends no wait, as its tickets would end for good.
+                  || (old != null && isTimedHere(owner) && moment.elapsed < since + GRACE_MS)
                   || heardAt(owner, now) < time + GRACE_MS
                   || awaitsZoneAbove(owner, apex)
                   || unheard.stream().anyMatch(loss -> mayHold(loss, apex, time));
           if (mayCome && !has(owner, apex)) {
-            gaps.add(new Gap(apex, time));
+            gaps.add(new Gap(apex, time, time == STILL_THERE ? null : since));
           }
         });
     return gaps;
@@ -322,9 +341,13 @@ final class Successions {
     return listing != null && !listing.hasMoved();
   }
 
+  private boolean isTimedHere(String owner) {
+    return owner.equals(context.island()) || owner.equals(Claim.NOBODY);
+  }
+
   /** The time up to which we know an island's zones, or -1. */
   private long heardAt(String island, long now) {
-    if (island.equals(context.island()) || island.equals(Claim.NOBODY)) {
+    if (isTimedHere(island)) {
       return now;
     }
     Feed feed = registry.feeds.get(island);
