@@ -128,7 +128,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
             LEAD_PAUSE_MS,
             () -> {
               zones.tidy();
-              if (log.role() == ReplicatedLog.Role.LEADER) {
+              if (leads()) {
                 upgrading.lead();
                 subjects.forEach(StateModule::lead);
               }
@@ -440,6 +440,11 @@ public final class IslandState implements ReplicatedMachine, Replica {
   @Override
   public Executor background() {
     return node.background();
+  }
+
+  @Override
+  public boolean leads() {
+    return log.role() == ReplicatedLog.Role.LEADER && !timekeeper.isInDoubt();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package interisland.cluster.state;
 
-import interisland.cluster.raft.ReplicatedLog;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,7 @@ public final class LeaderTask {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // work that failed is still due
   public void lead() {
-    if (inFlight
-        || replica.log().role() != ReplicatedLog.Role.LEADER
-        || !replica.log().majorityKeepsUp()) {
+    if (inFlight || !replica.leads() || !replica.log().majorityKeepsUp()) {
       return;
     }
     Command<?> command = next.get();

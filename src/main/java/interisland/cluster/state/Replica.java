@@ -59,6 +59,12 @@ public interface Replica {
 
   ReplicatedLog log();
 
+  /**
+   * Whether this node is to do the leader's work. That goes by the clock, so a leader whose clock
+   * is in doubt waits.
+   */
+  boolean leads();
+
   /** The state loop. */
   Loop loop();
 

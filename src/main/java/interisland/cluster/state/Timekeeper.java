@@ -67,11 +67,15 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
    * island's. Then a majority must first have moved the island's time up, or had time to.
    */
   public void whenSure(Runnable task) {
-    if (own != null && own.clock.isInDoubt()) {
+    if (isInDoubt()) {
       state.loop().schedule(DOUBT_LOOK_MS, () -> whenSure(task));
     } else {
       task.run();
     }
+  }
+
+  boolean isInDoubt() {
+    return own != null && own.clock.isInDoubt();
   }
 
   void start() {

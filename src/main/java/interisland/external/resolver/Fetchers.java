@@ -1,6 +1,5 @@
 package interisland.external.resolver;
 
-import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
 import interisland.external.xfr.DnsClient;
@@ -61,7 +60,7 @@ public final class Fetchers {
   }
 
   private void tick() {
-    if (replica.log().role() != ReplicatedLog.Role.LEADER) {
+    if (!replica.leads()) {
       stop();
       return;
     }

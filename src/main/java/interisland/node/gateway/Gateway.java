@@ -212,7 +212,7 @@ public final class Gateway {
         .joined()
         .thenRunAsync(
             () -> {
-              refresher.start(client);
+              island.state().timekeeper().whenSure(() -> refresher.start(client));
               Notifier notifier =
                   new Notifier(island.state(), island.upstream(), fence, client, identity.access());
               notifier.start(island.ledger(), island.feeds());

@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import interisland.cluster.raft.ReplicatedLog;
 import interisland.dtn.stream.Transport;
 import java.util.HashSet;
 import java.util.Set;
@@ -42,7 +41,7 @@ final class Leader {
    */
   void hurry(Feed feed) {
     if (!feed.subscribers.isEmpty()
-        && context.replica().log().role() == ReplicatedLog.Role.LEADER
+        && context.replica().leads()
         && hurried.add(feed.origin)) {
       context
           .replica()
