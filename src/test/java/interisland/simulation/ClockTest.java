@@ -168,6 +168,28 @@ class ClockTest {
     assertThat(time(any)).isEqualTo(world.now());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1,0", "1,1,8000", "3,3,8000", "3,1,8000"})
+  void aSlowClockThatIsSetRightAfterAnOutageKeepsNoAlarm(int nodes, int wrong, long afterMs) {
+    World world = new World(byRelay(nodes, true), 1).start();
+    world.run(ALARM_MS);
+    List<Machine> all = world.site("tharsis").machines();
+    all.forEach(Machine::kill);
+    world.skip(3 * World.HOUR);
+    all.subList(0, wrong)
+        .forEach(machine -> machine.clockErrorMs = wrong == nodes ? -World.DAY : -World.HOUR);
+    all.forEach(Machine::start);
+    world.run(afterMs);
+
+    set(world, all, 0, false);
+    world.run(ALARM_MS);
+    assertThat(alarms(world)).isEmpty();
+
+    set(world, all, World.HOUR, false);
+    world.run(ALARM_MS);
+    assertThat(alarms(world)).hasSize(nodes);
+  }
+
   @Test
   void aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale() {
     World world = new World(byRelay(3, true), 1).start();

@@ -53,6 +53,12 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private @Nullable Own own;
   private volatile @Nullable Own reporting;
 
+  /** Whether this machine's clock has been found behind the island's time. */
+  private boolean wasBehind;
+
+  /** The steps that set right a clock which began slow. It is null until the clock has agreed. */
+  private @Nullable Long correction;
+
   Timekeeper(IslandState state) {
     this.state = state;
   }
@@ -150,11 +156,20 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     }
     AgreedTime.Reading reading = node.clock.read(node.node);
     long error = reading.offset() - known.offset();
-    long stepped = node.clock.stepped();
     if (Math.abs(error) > reading.tolerance()) {
+      wasBehind |= error < 0;
       raise(
           node, "is " + span(error) + (error > 0 ? " ahead of" : " behind") + " the island's time");
-    } else if (Math.min(stepped, known.offset() - known.floor()) > reading.tolerance()) {
+      return;
+    }
+    long stepped = node.clock.stepped();
+    if (correction == null) {
+      boolean beganSlow =
+          wasBehind || reading.offset() - stepped < known.floor() - reading.tolerance();
+      correction = beganSlow ? stepped : 0;
+    }
+    stepped -= correction;
+    if (Math.min(stepped, known.offset() - known.floor()) > reading.tolerance()) {
       raise(node, "was set forward by " + span(stepped) + ", and the island has followed it");
     } else {
       state.alarms().clear(ALARM, node.node);

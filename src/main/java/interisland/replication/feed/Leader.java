@@ -40,9 +40,7 @@ final class Leader {
    * stream of changes still travels in batches.
    */
   void hurry(Feed feed) {
-    if (!feed.subscribers.isEmpty()
-        && context.replica().leads()
-        && hurried.add(feed.origin)) {
+    if (!feed.subscribers.isEmpty() && context.replica().leads() && hurried.add(feed.origin)) {
       context
           .replica()
           .loop()
