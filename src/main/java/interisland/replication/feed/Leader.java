@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import interisland.cluster.raft.ReplicatedLog;
 import interisland.dtn.stream.Transport;
 import java.util.HashSet;
 import java.util.Set;
@@ -41,9 +40,7 @@ final class Leader {
    * stream of changes still travels in batches.
    */
   void hurry(Feed feed) {
-    if (!feed.subscribers.isEmpty()
-        && context.replica().log().role() == ReplicatedLog.Role.LEADER
-        && hurried.add(feed.origin)) {
+    if (!feed.subscribers.isEmpty() && context.replica().leads() && hurried.add(feed.origin)) {
       context
           .replica()
           .loop()
