@@ -212,6 +212,12 @@ public final class ZoneRoutes implements RouteGroup {
                 + apex
                 + " is held back, and this file changes nothing; see `interisland status`");
       }
+      if (delta.isPresent() && !dryRun && !delta.get().soa().equals(file.soa())) {
+        Admission.checkUnsigned(
+            file,
+            "sign it with a serial above "
+                + Integer.toUnsignedString(Serials.of(requireNonNull(held.soa()))));
+      }
       if (delta.isPresent() && !force && !dryRun) {
         guard.checkLoad(held, file, delta.get());
       }

@@ -57,6 +57,11 @@ class ZonesIT {
     at("earth", "zone", "add", file).ok();
     assertThat(lab.nsupdate("earth-1", "vault.earth.", "update add a.vault.earth. 1 TXT a").err())
         .contains("REFUSED");
+    for (int serial : new int[] {6, 7}) {
+      zone(folder, "vault.earth.", serial, "@ RRSIG SOA 13 2 60 9 1 1 vault.earth. AQNS");
+      assertThat(at("earth", "zone", "load", file, "--force").err())
+          .contains("is signed", "a serial above 7");
+    }
     at("earth", "zone", "remove", "vault.earth.").ok();
     assertThat(at("earth", "zone", "add", file).err()).contains("is signed", "serial 8 or later");
   }
