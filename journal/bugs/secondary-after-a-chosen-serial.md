@@ -15,6 +15,9 @@ Counting the transfers that ended at each serial fails too: both secondaries ask
 
 **Cost.** One row for such a zone, and its secondaries take it whole at every change. That ends when the operator raises the serial by over 2,000 million (`theStepsReturnOnceTheSerialIsRaisedPastAnyThatARewindRepeats`).
 
+**Where the end is known.** If an apex owes no leap, the island has its last serial on record. `zone add --keep-serial` then marks only the serials up to that one, and steps return beyond it (`EarlierLifeTest.aKeptSerialRepeatsNoneBeyondTheLastThatTheIslandKnowsOf`).
+A `rewind` under `older-serial` or `primary-behind` marks no more than that either. The other cases come after a loss of state, and a neighbour's serial is no bound there, since a secondary can be ahead of it.
+
 A secondary at the very serial that the island has sees no reason to ask, and is set right at the next change.
 
 **A lead that was no bug.** `RestoredSerials` has one row for each apex that a restore began, which the next restore overwrites. So the rows do not grow with time, and are no more than those kept for removed zones.

@@ -399,6 +399,18 @@ class EarlierLifeTest {
   }
 
   @Test
+  void aKeptSerialRepeatsNoneBeyondTheLastThatTheIslandKnowsOf() {
+    start(Neighbour.WHOLE);
+    for (int serial : new int[] {50, 1, 3}) {
+      add(SHOP, serial, true);
+      order("earth", new OwnZoneCommand.Remove(SHOP));
+    }
+    var store = gateway("earth").island().state().store();
+    assertThat(ReusedSerials.of(store, SHOP, 50)).isEqualTo(ReusedSerials.Reuse.KNOWN);
+    assertThat(ReusedSerials.of(store, SHOP, 51)).isEqualTo(ReusedSerials.Reuse.NONE);
+  }
+
+  @Test
   void aZoneThatTheBackupLacksIsAddedPastTheSerialThatANeighbourHolds() {
     start(Neighbour.WHOLE);
     Name late = Name.of("late.earth.");

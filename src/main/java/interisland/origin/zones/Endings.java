@@ -83,6 +83,18 @@ public final class Endings {
     return noted == Reuse.NONE && leapt ? Reuse.UNLIKELY : noted;
   }
 
+  /** Notes the serials that a zone may repeat if it is added at this one, with no leap. */
+  void keep(Name apex, int serial) {
+    if (replica.format() < 4 || firstSerial(apex, serial) == serial) {
+      return;
+    }
+    if (owed(apex) > 0) {
+      ReusedSerials.suspect(replica, apex, serial);
+    } else {
+      ReusedSerials.note(replica.store(), apex, serial, lastSerial(apex).orElseThrow());
+    }
+  }
+
   /** Whether these records are known not to be those that the apex last had. */
   public boolean differs(Zone built) {
     Ending ending = of(built.apex());

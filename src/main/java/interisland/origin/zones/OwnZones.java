@@ -12,7 +12,6 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
-import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
@@ -236,8 +235,8 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     Zone built = copy.built();
     Name apex = built.apex();
     ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
-    if (keepSerial && endings.firstSerial(apex, serial(built)) != serial(built)) {
-      ReusedSerials.suspect(replica, apex, serial(built));
+    if (keepSerial) {
+      endings.keep(apex, serial(built));
     }
     endings.begin(copy, info);
     Zone added = own(apex);
