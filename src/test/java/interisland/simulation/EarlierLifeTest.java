@@ -13,6 +13,9 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Server;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
@@ -408,6 +411,77 @@ class EarlierLifeTest {
     var store = gateway("earth").island().state().store();
     assertThat(ReusedSerials.of(store, SHOP, 50)).isEqualTo(ReusedSerials.Reuse.KNOWN);
     assertThat(ReusedSerials.of(store, SHOP, 51)).isEqualTo(ReusedSerials.Reuse.NONE);
+  }
+
+  @Test
+  void aFollowedZoneTakesNoChosenSerial() {
+    start(Neighbour.WHOLE);
+    follow(EARTH);
+    Site earth = world.site("earth");
+    Path backup = backUp();
+    assertThatThrownBy(() -> earth.restore(backup, earth.machines(), 1000, Map.of(EARTH, 300)))
+        .hasMessageContaining("follows a primary");
+  }
+
+  @Test
+  void aFollowedZoneLeapsOnceWhenARestoredIslandTakesItOver() {
+    start(Neighbour.NOTHING);
+    follow(EARTH);
+    restore(backUp());
+    order("earth", new UpstreamCommand.Rewind(ALL));
+    assertThat(reuseOf(280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(1278);
+
+    follow(EARTH);
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(1278);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1005", "true, 1006"})
+  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped, int expected) {
+    start(Neighbour.NOTHING);
+    restore(backUp());
+    copy(SHOP, 5);
+    order("earth", new UpstreamCommand.Unfollow(SHOP, dropped));
+    if (dropped) {
+      add(SHOP, 1);
+    }
+    world.run(1000);
+    assertThat(serialOf(SHOP)).isEqualTo(expected);
+  }
+
+  @Test
+  void aFollowedZoneIsTakenOverPastTheSerialThatANeighbourHolds() {
+    start(Neighbour.WHOLE);
+    follow(EARTH);
+    Path backup = backUp();
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    assertThat(setSerial(5000)).isNull();
+    world.run(20_000);
+    restore(backup);
+    assertThat(isReused(5000)).isTrue();
+
+    order("earth", new UpstreamCommand.Rewind(ALL));
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(100_005_000);
+  }
+
+  /** Its primary never replies. */
+  private Source follow(Name apex) {
+    Source source = new Source(apex, new Server("192.0.2.1", 53, null), World.DAY, false, null);
+    order("earth", new UpstreamCommand.Follow(source));
+    return source;
+  }
+
+  private void copy(Name apex, int serial) {
+    List<byte[]> parts = List.of(CopyCodec.encode(zone(apex, serial)).next());
+    order("earth", new UpstreamCommand.Install(follow(apex), parts, world.now()));
   }
 
   @Test

@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
+import interisland.origin.zones.DeferredLeaps;
 import interisland.origin.zones.Endings;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
@@ -37,6 +38,7 @@ final class FollowedZones {
   private final Replica replica;
   private final Ledger ledger;
   private final Endings endings;
+  private final DeferredLeaps leaps;
   private final Consumer<Name> infoChanged;
 
   /** Zones that have yet to be compared whole with their primary's copy. */
@@ -44,6 +46,9 @@ final class FollowedZones {
 
   /** Zones whose next copy is taken whatever its serial. */
   private final MirroredTable<Name, Boolean> rewound;
+
+  /** From format 4: zones that have not been compared whole since a restore. */
+  private final MirroredTable<Name, Boolean> restored;
 
   private final MirroredTable<Name, Staged> staged;
 
@@ -57,20 +62,24 @@ final class FollowedZones {
       ByteWriter uncheckedPrefix,
       ByteWriter rewoundPrefix,
       ByteWriter stagedPrefix,
+      ByteWriter restoredPrefix,
       Uploads copies) {
     this.copies = copies;
     this.replica = replica;
     this.ledger = ledger;
     this.infoChanged = infoChanged;
     endings = new Endings(replica, ledger);
+    leaps = new DeferredLeaps(replica, ledger);
     unchecked = new MirroredTable<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
     rewound = new MirroredTable<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
+    restored = new MirroredTable<>(replica.store(), restoredPrefix, Name.class, Boolean.class);
     staged = new MirroredTable<>(replica.store(), stagedPrefix, Name.class, Staged.class);
   }
 
   void reload() {
     unchecked.reload();
     rewound.reload();
+    restored.reload();
     staged.reload();
     copies.reload();
   }
@@ -98,6 +107,14 @@ final class FollowedZones {
     return rewound.get(apex) != null;
   }
 
+  void markRestored(Name apex) {
+    restored.put(apex, true);
+  }
+
+  boolean isRestored(Name apex) {
+    return restored.get(apex) != null;
+  }
+
   /** Puts a zone that is here already under a source, in place of the old one if any. */
   void attach(Source source, @Nullable Source old) {
     Zone zone = get(source.apex());
@@ -108,6 +125,9 @@ final class FollowedZones {
           || (replica.format() > 3 && !Objects.equals(old.primary().key(), source.primary().key()))
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
+      }
+      if (old == null) {
+        leaps.follow(zone);
       }
       boolean restated =
           old == null || source.member() == null || old.staleAfterMs() != source.staleAfterMs();
@@ -133,7 +153,7 @@ final class FollowedZones {
   void detach(Name apex, boolean drop) {
     Zone zone = get(apex);
     if (zone != null && drop) {
-      endings.end(zone);
+      leaps.end(zone);
     } else if (zone != null && zone.info().behind()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
@@ -143,6 +163,9 @@ final class FollowedZones {
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
     settle(apex);
+    if (zone != null && !drop) {
+      leaps.takeOver(zone);
+    }
   }
 
   /** Why a zone that is not here may not begin with this copy, or null if it may. */
@@ -193,9 +216,9 @@ final class FollowedZones {
     }
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     if (old != null) {
-      endings.end(old);
+      leaps.end(old);
     }
-    endings.begin(copy, info);
+    leaps.begin(copy, info);
     settle(apex);
   }
 
@@ -286,6 +309,7 @@ final class FollowedZones {
   private void settle(Name apex) {
     unchecked.put(apex, null);
     rewound.put(apex, null);
+    restored.put(apex, null);
     if (replica.format() > 3 && copies.stored(apex) != null) {
       copies.drop(apex);
     }

@@ -100,6 +100,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             keyspace().key(1),
             keyspace().key(5),
             keyspace().key(6),
+            keyspace().key(14),
             new Uploads(replica, apex -> key(12, apex), apex -> key(13, apex)));
     catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
@@ -201,6 +202,20 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             || (catalog != null && !catalog.ignored().isEmpty())) {
           doubted.put(source.apex(), true);
         }
+      }
+    }
+  }
+
+  /** A primary may have gone back since the backup, and have used its serials again. */
+  public void restored() {
+    if (replica.format() < 4) {
+      return;
+    }
+    for (Source source : sources()) {
+      if (source.catalog()) {
+        doubted.put(source.apex(), true);
+      } else {
+        zones.markRestored(source.apex());
       }
     }
   }

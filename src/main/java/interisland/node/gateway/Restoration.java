@@ -24,7 +24,6 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
-import interisland.zone.ZoneInfo;
 import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,6 +143,7 @@ public record Restoration(
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
+              made.upstream().restored();
               made.outside().leap(leap);
               Overrides.advance(state.zones(), time, leap);
               endings.leap(leap);
@@ -170,12 +170,19 @@ public record Restoration(
       throw new Refusal(
           Refusal.Reason.NOT_FOUND, "a serial is given for " + unknown + ", no zone of " + island);
     }
+    for (Zone zone : ownZones(state)) {
+      if (serials.containsKey(zone.apex()) && !SerialGuard.isNumberedBy(island, zone)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "in the backup %s follows a primary, which gives it its serials; leave out its --serial"
+                .formatted(zone.apex()));
+      }
+    }
   }
 
   private Renewed renew(Island made, Zone zone) {
     // A primary elsewhere owns the serial of a zone that follows it, and must confirm it first.
-    boolean waits =
-        zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN && !serials.containsKey(zone.apex());
+    boolean waits = !SerialGuard.isNumberedBy(island, zone);
     int next = serials.getOrDefault(zone.apex(), serial(zone) + (waits ? 0 : leap));
     if (next != serial(zone)) {
       Admission.checkUnsigned(

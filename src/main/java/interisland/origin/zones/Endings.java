@@ -79,7 +79,7 @@ public final class Endings {
   public Reuse reuseOf(Name apex, int serial) {
     Reuse noted = ReusedSerials.of(replica.store(), apex, serial);
     Zone zone = replica.zones().snapshot().get(apex);
-    boolean leapt = zone != null && SerialGuard.isNumberedBy(replica.island(), zone) && leaps() > 0;
+    boolean leapt = zone != null && zone.info().origin().equals(replica.island()) && leaps() > 0;
     return noted == Reuse.NONE && leapt ? Reuse.UNLIKELY : noted;
   }
 
@@ -133,7 +133,7 @@ public final class Endings {
     }
   }
 
-  private long owed(Name apex) {
+  long owed(Name apex) {
     Ending ending = of(apex);
     return leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
   }
@@ -164,12 +164,16 @@ public final class Endings {
 
   /** Removes an own zone. */
   public void end(Zone zone) {
+    end(zone, leaps());
+  }
+
+  void end(Zone zone, long leapt) {
     Ending ending =
         new Ending(
             Serials.of(requireNonNull(zone.soa())),
             zone.head().sequence(),
             zone.head().digest(),
-            zone.info().behind() ? 0 : leaps());
+            zone.info().behind() ? Math.min(0, leapt) : leapt);
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());

@@ -9,6 +9,7 @@ import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.DeferredLeaps;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
@@ -68,7 +69,7 @@ final class ShortLeaps {
     boolean ours =
         zone == null
             ? context.island().equals(registry.topology().owner(apex))
-            : SerialGuard.isNumberedBy(context.island(), zone);
+            : zone.whole() && zone.info().origin().equals(context.island());
     RestoredSerials restored = RestoredSerials.of(context.replica(), apex);
     // After a leap, a serial from long before the backup can look like a newer one (RFC 1982).
     if (!ours || restored.hadReached(told)) {
@@ -95,6 +96,10 @@ final class ShortLeaps {
     if (shared) {
       // If its move is undone, it counts through the serials that a leap would have passed.
       ReusedSerials.note(context.store(), apex, first, left ? next : furthest);
+    }
+    if (!SerialGuard.isNumberedBy(context.island(), zone)) {
+      new DeferredLeaps(context.replica(), context.ledger()).owe(apex, next - present);
+      return;
     }
     boolean chosen = registry.settings.chosenSerials.contains(apex);
     if (next != present

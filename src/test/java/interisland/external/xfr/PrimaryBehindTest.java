@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.xbill.DNS.Type;
 
 /** A primary cannot take a serial back, even by way of a removal or a restore (P2). */
 class PrimaryBehindTest {
@@ -77,6 +78,31 @@ class PrimaryBehindTest {
     rig.rewind("earth.");
     rig.order(new UpstreamCommand.Unfollow(EARTH, false));
     assertThat(rig.earth().info().withheld()).isFalse();
+  }
+
+  /** The primary went back after the backup, and its IXFR leads on from another serial 10. */
+  @ParameterizedTest
+  @CsvSource({"10, true", "11, false"})
+  void aRestoredZoneIsComparedWhole(long serial, boolean withheld, @TempDir Path folder) {
+    withholdAsARestoreDoes();
+    rig.replica.entry(rig.upstream::restored);
+    rig.replica.restart(folder);
+    rig.serve("earth.", serial, "www.earth. 60 IN A 10.0.0.1");
+    rig.transfers.put(Type.IXFR, Rig.records(11, 10, 11, 11));
+    rig.notifyOf("earth.");
+    assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
+    rig.rewind("earth.");
+    assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+    assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();
+  }
+
+  @Test
+  void aRestoredZoneThatIsEqualToItsPrimarysIsShown() {
+    withholdAsARestoreDoes();
+    rig.replica.entry(rig.upstream::restored);
+    rig.notifyOf("earth.");
+    assertThat(rig.earth().info().withheld()).isFalse();
+    assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();
   }
 
   private void withholdAsARestoreDoes() {
