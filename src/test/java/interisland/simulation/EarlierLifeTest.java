@@ -554,6 +554,35 @@ class EarlierLifeTest {
     assertThat(serialOf(SHOP)).isEqualTo((int) 2_600_000_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSerialOfALaterEpochIsPastAnEndingHoweverTheyCompare(boolean addedFirst) {
+    start(Neighbour.WHOLE);
+    Site earth = world.site("earth");
+    add(SHOP, 1);
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    earth.restore(backUp(), earth.machines(), 2_000_000_000);
+    world.run(40_000);
+    order("mars", new FeedCommand.Adopt("earth"));
+    Path backup = backUp();
+    add(SHOP, 1);
+    int shown = (int) 2_300_000_000L;
+    assertThat(setSerial(SHOP, shown)).isNull();
+    world.run(40_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+
+    if (addedFirst) {
+      add(SHOP, 1);
+    }
+    hearMars();
+    if (!addedFirst) {
+      add(SHOP, 1);
+    }
+
+    assertThat(serialOf(SHOP) - shown).isGreaterThanOrEqualTo(100_000_000);
+  }
+
   @Test
   void aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap() {
     start(Neighbour.WHOLE);

@@ -1,5 +1,6 @@
 package interisland.node.gateway;
 
+import interisland.origin.serial.RestoredSerials.Reached;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -135,7 +136,7 @@ public record Restoration(
               made.feeds().restoring();
               Endings endings = new Endings(state, made.ledger());
               for (Name apex : endings.removed()) {
-                RestoredSerials.note(state, apex, endings.lastSerial(apex).orElseThrow(), null);
+                RestoredSerials.note(state, apex, new Reached(endings.lastSerial(apex).orElseThrow(), endings.lastEpoch(apex)), null);
               }
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
@@ -197,7 +198,7 @@ public record Restoration(
       ReusedSerials.suspect(made.state(), zone.apex(), next);
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
-    RestoredSerials.note(made.state(), zone.apex(), serial(zone), next);
+    RestoredSerials.note(made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
     Claim claim = made.state().zones().snapshot().claim(zone.apex());
     if (claim == null || !claim.island().equals(island)) {
       LapsedZones.hold(made.state(), zone.apex());

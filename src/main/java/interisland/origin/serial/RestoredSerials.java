@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param backup the zone's last serial in the backup, or null if there is none
  * @param first its first serial in the epoch, or null if it had been removed or was added later
  */
-public record RestoredSerials(long epoch, @Nullable Integer backup, @Nullable Integer first) {
+public record RestoredSerials(long epoch, @Nullable Reached backup, @Nullable Integer first) {
+  /** A serial, and the epoch that made it if that is known. */
+  public record Reached(int serial, @Nullable Long epoch) {}
+
   /** Once the new epoch has begun. */
   public static void note(
-      Replica replica, Name apex, @Nullable Integer backup, @Nullable Integer first) {
+      Replica replica, Name apex, @Nullable Reached backup, @Nullable Integer first) {
     if (replica.format() > 3) {
       replica
           .store()
@@ -37,9 +40,9 @@ public record RestoredSerials(long epoch, @Nullable Integer backup, @Nullable In
     return first == null ? present : first;
   }
 
-  /** Whether the zone had got this far before its backup was made. */
-  public boolean hadReached(int serial) {
-    return backup != null && Serials.isAtLeast(backup, serial);
+  /** Whether the zone had got this far before its backup was made. A later epoch is past it, however its serial compares. */
+  public boolean hadReached(long madeIn, int serial) {
+    return backup != null && (backup.epoch == null || madeIn <= backup.epoch) && Serials.isAtLeast(backup.serial, serial);
   }
 
   private static byte[] key(Name apex) {

@@ -1,5 +1,6 @@
 package interisland.origin.zones;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -40,9 +41,10 @@ public final class Endings {
    *
    * @param leapt the sum of the island's leaps that this serial is known to be past, less any
    *     margin that it owes
+   * @param epoch the one that made this serial, from format 4
    */
   private record Ending(
-      int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
+      int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch) {}
 
   /** What {@link Endings#firstSerial} reads of the state. */
   record Numbering(OptionalInt last, int leap, int format) {
@@ -68,11 +70,30 @@ public final class Endings {
   /** The last serial at an apex that now has no zone, be it of an own zone or of a replica. */
   public OptionalInt lastSerial(Name apex) {
     Ending ending = of(apex);
-    LastShown shown = LastShown.read(replica.store(), apex);
-    if (shown != null && (ending == null || !shown.origin().equals(replica.island()))) {
+    LastShown shown = shownSince(apex, ending);
+    if (shown != null) {
       return OptionalInt.of(shown.serial());
     }
     return ending == null ? OptionalInt.empty() : OptionalInt.of(ending.serial);
+  }
+
+  /** This island's epoch that made {@link #lastSerial}, if one is known to have. */
+  public @Nullable Long lastEpoch(Name apex) {
+    Ending ending = of(apex);
+    return ending == null || shownSince(apex, ending) != null ? null : ending.epoch;
+  }
+
+  /** Whether any serial of this epoch is known to come after {@link #lastSerial}. */
+  public boolean endedBefore(Name apex, long epoch) {
+    Long last = lastEpoch(apex);
+    return last != null && last < epoch;
+  }
+
+  private @Nullable LastShown shownSince(Name apex, @Nullable Ending ending) {
+    LastShown shown = LastShown.read(replica.store(), apex);
+    return shown != null && (ending == null || !shown.origin().equals(replica.island()))
+        ? shown
+        : null;
   }
 
   /** Whether a secondary may have this serial of a zone from another history than the present. */
@@ -173,7 +194,7 @@ public final class Endings {
             Serials.of(requireNonNull(zone.soa())),
             zone.head().sequence(),
             zone.head().digest(),
-            zone.info().behind() ? Math.min(0, leapt) : leapt);
+            zone.info().behind() ? Math.min(0, leapt) : leapt, replica.format() > 3 ? zone.head().epoch() : null);
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());
@@ -192,7 +213,8 @@ public final class Endings {
             shown,
             old == null ? 0 : old.sequence,
             old != null && old.serial == shown ? old.digest : null,
-            leaps() - owed);
+            leaps() - owed,
+            old != null && old.serial == shown ? old.epoch : null);
     replica.store().put(key(apex), Cbor.encode(ending));
     LastShown.raise(replica.store(), apex, shown);
   }

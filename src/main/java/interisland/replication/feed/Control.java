@@ -128,7 +128,10 @@ record Control(String origin, long session, Body body) {
    *
    * @param more whether another such message follows
    */
-  record Shown(long epoch, SortedMap<Name, Integer> serials, boolean more) implements Body {}
+  record Shown(long epoch, SortedMap<Name, ToldSerial> serials, boolean more) implements Body {}
+
+  /** A serial that is held, and the origin's epoch that made it. */
+  record ToldSerial(long epoch, int serial) {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   record Unknown() implements Body {}
@@ -226,7 +229,7 @@ record Control(String origin, long session, Body body) {
       }
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
-        shown.serials().forEach((apex, serial) -> table.sized(apex.wire()).u32(serial));
+        shown.serials().forEach((apex, told) -> table.sized(apex.wire()).varint(told.epoch()).u32(told.serial()));
         table.u8(shown.more() ? 1 : 0);
       }
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
@@ -282,9 +285,9 @@ record Control(String origin, long session, Body body) {
                   in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())));
       case SHOWN -> {
         long epoch = in.varint();
-        SortedMap<Name, Integer> serials = new TreeMap<>();
+        SortedMap<Name, ToldSerial> serials = new TreeMap<>();
         for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
-          serials.put(Name.fromWire(in.sized()), in.u32());
+          serials.put(Name.fromWire(in.sized()), new ToldSerial(in.varint(), in.u32()));
         }
         yield new Shown(epoch, serials, in.u8() == 1);
       }

@@ -41,8 +41,8 @@ final class ShortLeaps {
             .toList();
     for (int start = 0; start < held.size(); start += Control.MAX_POSITIONS) {
       int end = Math.min(held.size(), start + Control.MAX_POSITIONS);
-      SortedMap<Name, Integer> serials = new TreeMap<>();
-      held.subList(start, end).forEach(zone -> serials.put(zone.apex(), serial(zone)));
+      SortedMap<Name, Control.ToldSerial> serials = new TreeMap<>();
+      held.subList(start, end).forEach(zone -> serials.put(zone.apex(), new Control.ToldSerial(zone.head().epoch(), serial(zone))));
       context.send(
           origin, new Control(origin, 0, new Control.Shown(epoch, serials, end < held.size())));
     }
@@ -60,11 +60,11 @@ final class ShortLeaps {
       settings.serialsHeard.add(island);
     }
     context.spendOnZones(shown.serials().size());
-    shown.serials().forEach((apex, told) -> pass(context, registry, apex, told));
+    shown.serials().forEach((apex, told) -> pass(context, registry, apex, told.epoch(), told.serial()));
   }
 
   /** The rule for a told serial, whether its zone is here, was removed, or is yet to be added. */
-  private static void pass(Context context, Registry registry, Name apex, int told) {
+  private static void pass(Context context, Registry registry, Name apex, long epoch, int told) {
     Zone zone = context.zone(apex);
     boolean ours =
         zone == null
@@ -72,11 +72,14 @@ final class ShortLeaps {
             : zone.whole() && zone.info().origin().equals(context.island());
     RestoredSerials restored = RestoredSerials.of(context.replica(), apex);
     // After a leap, a serial from long before the backup can look like a newer one (RFC 1982).
-    if (!ours || restored.hadReached(told)) {
+    if (!ours || restored.hadReached(epoch, told)) {
       return;
     }
     Endings endings = new Endings(context.replica(), context.ledger());
-    int present = zone == null ? endings.lastSerial(apex).orElse(told) : serial(zone);
+    int present =
+        zone != null
+            ? serial(zone)
+            : endings.endedBefore(apex, epoch) ? told : endings.lastSerial(apex).orElse(told);
     int first = restored.firstOr(present);
     boolean passed = Serials.isNewer(present, told);
     boolean shared = Serials.isAtLeast(told, first);
