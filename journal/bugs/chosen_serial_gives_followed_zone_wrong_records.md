@@ -10,6 +10,4 @@ Script: `chosen_serial_gives_followed_zone_wrong_records`. Found by the independ
 
 **Tests.** `EarlierLifeTest.aFollowedZoneTakesNoChosenSerial`, and `PrimaryBehindTest.aRestoredZoneIsComparedWhole`.
 
-**Cost.** One AXFR for each followed zone after a restore, and it is withheld for that long. The serials between the backup's and the primary's are skipped.
-
-**What is open.** A backup below format 4 gets no such comparison until the regular one, which comes once in the staleness bound.
+**Cost.** One AXFR for each followed zone after a restore, and it is withheld for that long. The serials between the backup's and the primary's are skipped. A backup below format 4 gets no such comparison until the regular one, which comes once in the staleness bound.

@@ -8,10 +8,13 @@ Script: `copy_replaces_forked_partial_unseen`. Found by the independent record o
 
 **Fix.** From format 4, a copy at the partial replica's own version must have its hash chain, or else the zone has forked. Any copy is put off while the origin is known to have gone back and has yet to answer the comparison. That second rule was tried alone first, and the script still failed, probably because the copy comes before any reply has shown that the origin went back.
 
-**Still open.** A copy of another version that comes before such a reply is still taken: `WholeForOthersTest.aCopyWithAnotherHistoryAtALaterVersionIsAFork`, the known bug `later-copy-over-a-fork`. It holds the replies back. On real gateways, three runs of the script with one more update all raised the alarm. Closing it needs the partial replica's head in the request for a copy, or a comparison before every such copy. Neither has been tried. The head could follow the body of an opening or a widening, where version 0.3 does not look. A hub may lack the history, so the origin must be asked too.
+**A copy of another version** that came before such a reply was still taken (`later-copy-over-a-fork`). So an opening or a widening now carries the heads of the partial replicas that it wants whole, where version 0.3 does not look (`Witness`).
+An upstream that has another history there says so, and sends nothing more in that session. A hub may lack the history, so the origin is asked too.
 
-**Test.** `WholeForOthersTest.aCopyWithAnotherHistoryAtTheSameVersionIsAFork` and `aCopyDoesNotReplaceNamesThatAwaitAComparison`.
+**What is left.** A head that is older than the history which the origin keeps cannot be compared. A hub that already has a copy, and no history back to the head, may send it before the origin has answered (`hubs-copy-over-a-fork`, in `WholeForOthersTest`). Waiting for that answer would keep every such copy from an island that is cut off from the origin.
 
-**Cost.** A copy that is put off is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too.
+**Test.** `WholeForOthersTest.aCopyWithAnotherHistoryAtTheSameVersionIsAFork`, `aCopyDoesNotReplaceNamesThatAwaitAComparison`, `aCopyWithAnotherHistoryAtALaterVersionIsAFork` and `soIsOneThatAHubPassesOn`.
+
+**Cost.** A copy that is put off is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too. An opening or a widening grows by about 12 bytes for each such replica.
 
 **An independent check reports:** "I had a rover subscribe through a hub after the origin went back, with a fork at the same version, at a later one and with no fork, and then adopted; both forks raised the alarm, the third raised none, and the rover got its copy each time."

@@ -1,6 +1,6 @@
 # A forgotten zone was dropped if its number was given out again and had gone
 
-It was left over from [the fix for a forgotten zone](rollback-drops-partial.md), and found by reading. **Open if zones were added in more than 16 heartbeats meanwhile.**
+It was left over from [the fix for a forgotten zone](rollback-drops-partial.md), and found by reading. **Open if the origin forgot more than 16 heartbeats that added zones.**
 
 **How it showed.** Earth added a zone, went back to a snapshot, and added and removed another before Luna heard it. Luna dropped its replica of the first, whole or partial, with no alarm.
 
@@ -14,8 +14,11 @@ It was left over from [the fix for a forgotten zone](rollback-drops-partial.md),
 
 **Cost.** Up to about 100 bytes in a heartbeat that adds or removes a zone. Version 0.3 reads past them.
 
-**What is open.** After more than 16 such heartbeats the evidence has gone (`many-zones-after-a-rollback`, in `RollbackTest`). Keeping all of it would make each such list grow with every zone that the origin ever had. Asking the origin about each zone that leaves would delay every `hide` by a round trip.
-A way that is left to try: the origin stores every such heartbeat, a subscriber states its last 16 when it opens a session, and later lists also name the first that differs.
+**After more than 16 such heartbeats** the evidence had gone (`many-zones-after-a-rollback`). Keeping all of it would make each such list grow with every zone that the origin ever had. Asking the origin about each zone that leaves would delay every `hide` by a round trip.
+So the origin stores every such heartbeat (`NumberingLog`), a subscriber states its last 16 when it opens a session, and later lists also name the first that differs. `RollbackTest.soItDoesAfterManyZonesHaveComeAndGone` tests it.
+That costs up to about 200 bytes in an opening, and a row of about 40 bytes at the origin for each such heartbeat, which is never dropped.
+
+**What is open.** A subscriber knows only the last 16. If the origin forgot more than those, and then gave as many numbers out again unheard, the zones of the earlier ones are still dropped (`many-zones-forgotten-and-reused`, in `RollbackTest`).
 
 **A lead that was no bug.** A partial replica that has forked, is hidden and is published again does stay pending, but under `older-serial`, and only until the origin's serial catches up. `RollbackTest.aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain` shows that.
 

@@ -1,6 +1,5 @@
 package interisland.node.gateway;
 
-import interisland.origin.serial.RestoredSerials.Reached;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -16,6 +15,7 @@ import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
 import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
+import interisland.origin.serial.RestoredSerials.Reached;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
@@ -136,7 +136,11 @@ public record Restoration(
               made.feeds().restoring();
               Endings endings = new Endings(state, made.ledger());
               for (Name apex : endings.removed()) {
-                RestoredSerials.note(state, apex, new Reached(endings.lastSerial(apex).orElseThrow(), endings.lastEpoch(apex)), null);
+                RestoredSerials.note(
+                    state,
+                    apex,
+                    new Reached(endings.lastSerial(apex).orElseThrow(), endings.lastEpoch(apex)),
+                    null);
               }
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
@@ -198,7 +202,8 @@ public record Restoration(
       ReusedSerials.suspect(made.state(), zone.apex(), next);
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
-    RestoredSerials.note(made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
+    RestoredSerials.note(
+        made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
     Claim claim = made.state().zones().snapshot().claim(zone.apex());
     if (claim == null || !claim.island().equals(island)) {
       LapsedZones.hold(made.state(), zone.apex());

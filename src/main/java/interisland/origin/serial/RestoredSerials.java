@@ -40,9 +40,14 @@ public record RestoredSerials(long epoch, @Nullable Reached backup, @Nullable In
     return first == null ? present : first;
   }
 
-  /** Whether the zone had got this far before its backup was made. A later epoch is past it, however its serial compares. */
+  /**
+   * Whether the zone had got this far before its backup was made. A later epoch is past it, however
+   * its serial compares.
+   */
   public boolean hadReached(long madeIn, int serial) {
-    return backup != null && (backup.epoch == null || madeIn <= backup.epoch) && Serials.isAtLeast(backup.serial, serial);
+    return backup != null
+        && (backup.epoch == null || madeIn <= backup.epoch)
+        && Serials.isAtLeast(backup.serial, serial);
   }
 
   private static byte[] key(Name apex) {

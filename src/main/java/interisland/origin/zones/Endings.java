@@ -1,8 +1,8 @@
 package interisland.origin.zones;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
@@ -44,7 +44,11 @@ public final class Endings {
    * @param epoch the one that made this serial, from format 4
    */
   private record Ending(
-      int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch) {}
+      int serial,
+      long sequence,
+      byte @Nullable [] digest,
+      @Nullable Long leapt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch) {}
 
   /** What {@link Endings#firstSerial} reads of the state. */
   record Numbering(OptionalInt last, int leap, int format) {
@@ -194,7 +198,8 @@ public final class Endings {
             Serials.of(requireNonNull(zone.soa())),
             zone.head().sequence(),
             zone.head().digest(),
-            zone.info().behind() ? Math.min(0, leapt) : leapt, replica.format() > 3 ? zone.head().epoch() : null);
+            zone.info().behind() ? Math.min(0, leapt) : leapt,
+            replica.format() > 3 ? zone.head().epoch() : null);
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());

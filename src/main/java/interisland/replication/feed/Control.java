@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A message that steers a session between a subscriber and its upstream. */
-record Control(String origin, long session, Body body) {
+record Control(String origin, long session, Body body, Evidence evidence) {
   static final int MAX_POSITIONS = 4000;
 
   static final int MAX_CONFIRMATIONS = 20_000;
@@ -35,6 +35,12 @@ record Control(String origin, long session, Body body) {
   private static final int CEDED = 15;
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
+  private static final int COMPARE = 18;
+  private static final int DIVERGED = 19;
+
+  Control(String origin, long session, Body body) {
+    this(origin, session, body, Evidence.NONE);
+  }
 
   /** What is said. */
   sealed interface Body {
@@ -43,6 +49,7 @@ record Control(String origin, long session, Body body) {
       return switch (this) {
         case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _, Gained _, Ceded _ -> 4;
         case Forgotten _, Withdrawn _ -> 4;
+        case Compare _, Diverged _ -> 4;
         case Carried _ -> 3;
         default -> 1;
       };
@@ -132,6 +139,12 @@ record Control(String origin, long session, Body body) {
 
   /** A serial that is held, and the origin's epoch that made it. */
   record ToldSerial(long epoch, int serial) {}
+
+  /** Says nothing besides its evidence. */
+  record Compare() implements Body {}
+
+  /** In no session: the heads in its evidence are not of the sender's history. */
+  record Diverged() implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   record Unknown() implements Body {}
@@ -229,14 +242,20 @@ record Control(String origin, long session, Body body) {
       }
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
-        shown.serials().forEach((apex, told) -> table.sized(apex.wire()).varint(told.epoch()).u32(told.serial()));
+        shown
+            .serials()
+            .forEach(
+                (apex, told) -> table.sized(apex.wire()).varint(told.epoch()).u32(told.serial()));
         table.u8(shown.more() ? 1 : 0);
       }
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
+      case Compare _ -> table.u8(COMPARE);
+      case Diverged _ -> table.u8(DIVERGED);
     }
+    evidence.write(table);
     ByteWriter out = new ByteWriter().u8(FeedEnvelope.FORMAT).text(origin).varint(session);
     Packing.write(out, table);
     return out.toBytes();
@@ -244,7 +263,10 @@ record Control(String origin, long session, Body body) {
 
   static Control decode(byte[] message) {
     ByteReader in = FeedEnvelope.open(message);
-    return new Control(in.text(), in.varint(), body(Packing.read(in)));
+    String origin = in.text();
+    long session = in.varint();
+    ByteReader table = Packing.read(in);
+    return new Control(origin, session, body(table), Evidence.read(table));
   }
 
   private static Body body(ByteReader in) {
@@ -295,6 +317,8 @@ record Control(String origin, long session, Body body) {
       case WITHDRAWN -> new Withdrawn(patterns(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
+      case COMPARE -> new Compare();
+      case DIVERGED -> new Diverged();
       default -> throw new MalformedException("a feed control message of an unknown kind");
     };
   }

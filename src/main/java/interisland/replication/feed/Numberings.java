@@ -10,9 +10,11 @@ import java.util.stream.Stream;
 /**
  * The last few heartbeats in which an origin gave out zone numbers, oldest first. An origin that
  * went back gives a number out a second time, and this shows that even if the zone has gone again.
+ *
+ * @param contested batches of any age that a subscriber knew with other zones
  */
-record Numberings(List<Batch> batches) {
-  static final Numberings NONE = new Numberings(List.of());
+record Numberings(List<Batch> batches, List<Batch> contested) {
+  static final Numberings NONE = new Numberings(List.of(), List.of());
   private static final int MOST = 16;
 
   /** The check is the start of a hash of the zones' apexes. */
@@ -26,15 +28,23 @@ record Numberings(List<Batch> batches) {
   }
 
   Numberings with(Batch next) {
+    return new Numberings(append(batches, next), contested);
+  }
+
+  Numberings withContested(Batch batch) {
+    return contested.contains(batch) ? this : new Numberings(batches, append(contested, batch));
+  }
+
+  private static List<Batch> append(List<Batch> batches, Batch next) {
     int spent = Math.max(0, batches.size() + 1 - MOST);
-    return new Numberings(Stream.concat(batches.stream().skip(spent), Stream.of(next)).toList());
+    return Stream.concat(batches.stream().skip(spent), Stream.of(next)).toList();
   }
 
   /**
    * The first number that stands for another zone in these than in an earlier list, if any does.
    */
   long reusedFrom(Numberings earlier) {
-    return batches.stream()
+    return Stream.concat(batches.stream(), contested.stream())
         .filter(batch -> earlier.spans(batch.firstId) && !earlier.batches.contains(batch))
         .mapToLong(Batch::firstId)
         .min()
@@ -48,11 +58,17 @@ record Numberings(List<Batch> batches) {
   }
 
   void write(ByteWriter out) {
-    out.varint(batches.size());
-    batches.forEach(batch -> out.varint(batch.firstId).u32(batch.check));
+    for (List<Batch> each : List.of(batches, contested)) {
+      out.varint(each.size());
+      each.forEach(batch -> out.varint(batch.firstId).u32(batch.check));
+    }
   }
 
   static Numberings read(ByteReader in) {
-    return new Numberings(Packing.list(in, MOST, () -> new Batch(in.varint(), in.u32())));
+    return new Numberings(batches(in), batches(in));
+  }
+
+  private static List<Batch> batches(ByteReader in) {
+    return Packing.list(in, MOST, () -> new Batch(in.varint(), in.u32()));
   }
 }

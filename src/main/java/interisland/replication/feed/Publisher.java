@@ -120,8 +120,8 @@ final class Publisher {
     if (context.replica().format() > 3) {
       own.state.nextZoneId = own.state.lastZoneId + 1;
       if (listed.size() > kept) {
-        own.state.numberings =
-            own.numberings().with(Numberings.Batch.of(listed.subList(kept, listed.size())));
+        new NumberingLog(context.store())
+            .add(own, Numberings.Batch.of(listed.subList(kept, listed.size())));
       }
     }
     replaced.clear();

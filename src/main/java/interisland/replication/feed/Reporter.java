@@ -111,10 +111,12 @@ final class Reporter {
     }
     if (!state.open) {
       begin(feed, upstream);
-      Opening.of(context, feed).forEach(open -> send(feed, upstream, state.session, open));
+      List<Control.Open> opening = Opening.of(context, feed);
+      testify(feed, upstream, opening.getFirst());
+      opening.stream().skip(1).forEach(open -> send(feed, upstream, state.session, open));
     } else if (state.widened) {
       state.widened = false;
-      send(feed, upstream, state.session, new Control.Widen(Opening.patterns(feed)));
+      testify(feed, upstream, new Control.Widen(Opening.patterns(feed)));
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed, upstream));
@@ -221,6 +223,12 @@ final class Reporter {
       }
     }
     return least != Cursor.NONE && feed.state.copiesAsked.add(id) ? least : Cursor.NONE;
+  }
+
+  private void testify(Feed feed, String upstream, Control.Body body) {
+    if (topology.get().isIsland(upstream)) {
+      new Witness(context).send(feed, upstream, body);
+    }
   }
 
   private void send(Feed feed, String island, long session, Control.Body body) {

@@ -196,6 +196,13 @@ final class Sessions implements Transport.Reader {
           feed.endSession();
         }
       }
+      case Control.Compare _, Control.Diverged _ -> {}
+    }
+    if (!control.evidence().isEmpty() && context.replica().format() > 3) {
+      Feed feed = registry.get().find(origin);
+      if (feed != null) {
+        new Witness(context).weigh(replicas, feed, from, control);
+      }
     }
   }
 

@@ -42,7 +42,11 @@ final class ShortLeaps {
     for (int start = 0; start < held.size(); start += Control.MAX_POSITIONS) {
       int end = Math.min(held.size(), start + Control.MAX_POSITIONS);
       SortedMap<Name, Control.ToldSerial> serials = new TreeMap<>();
-      held.subList(start, end).forEach(zone -> serials.put(zone.apex(), new Control.ToldSerial(zone.head().epoch(), serial(zone))));
+      held.subList(start, end)
+          .forEach(
+              zone ->
+                  serials.put(
+                      zone.apex(), new Control.ToldSerial(zone.head().epoch(), serial(zone))));
       context.send(
           origin, new Control(origin, 0, new Control.Shown(epoch, serials, end < held.size())));
     }
@@ -60,7 +64,9 @@ final class ShortLeaps {
       settings.serialsHeard.add(island);
     }
     context.spendOnZones(shown.serials().size());
-    shown.serials().forEach((apex, told) -> pass(context, registry, apex, told.epoch(), told.serial()));
+    shown
+        .serials()
+        .forEach((apex, told) -> pass(context, registry, apex, told.epoch(), told.serial()));
   }
 
   /** The rule for a told serial, whether its zone is here, was removed, or is yet to be added. */

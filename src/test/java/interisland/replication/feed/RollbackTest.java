@@ -227,12 +227,12 @@ class RollbackTest {
     assertThat(luna.alarms()).singleElement().asString().contains("forked-history", "late.earth");
   }
 
-  @Test
-  @KnownBug("many-zones-after-a-rollback")
-  void soItDoesAfterManyZonesHaveComeAndGone() {
-    assertThat(forgetAndReuse(true, 17).zone("late.earth"))
-        .as("many-zones-after-a-rollback")
-        .isNotNull();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesAfterManyZonesHaveComeAndGone(boolean whole) {
+    Island luna = forgetAndReuse(whole, 17);
+    assertThat(luna.zone("late.earth").size()).isPositive();
+    assertThat(luna.alarms()).singleElement().asString().contains("forked-history", "late.earth");
   }
 
   @ParameterizedTest
@@ -271,13 +271,28 @@ class RollbackTest {
         .isEqualTo(Status.OK);
   }
 
+  @Test
+  @KnownBug("many-zones-forgotten-and-reused")
+  void soItDoesIfManyLaterZonesWereForgottenToo() {
+    assertThat(forgetAndReuse(true, 17, 16).zone("late.earth"))
+        .as("many-zones-forgotten-and-reused")
+        .isNotNull();
+  }
+
   private static Island forgetAndReuse(boolean whole, int zones) {
+    return forgetAndReuse(whole, zones, 0);
+  }
+
+  private static Island forgetAndReuse(boolean whole, int zones, int later) {
     Archipelago sea = new Archipelago("earth-luna");
     Island earth = sea.found("earth");
     Island luna = whole ? sea.found("luna", "*.earth.") : sea.found("luna");
     var _ = earth.addPartials();
     Partials partials = luna.addPartials();
     earth.add("late.earth", 3);
+    for (int i = 0; i < later; i++) {
+      earth.add("later" + i + ".earth", 3);
+    }
     luna.replica.entry(() -> partials.want(Name.of("host1.late.earth"), Type.A, false));
     sea.run(70_000);
 

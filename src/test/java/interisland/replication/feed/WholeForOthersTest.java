@@ -164,9 +164,52 @@ class WholeForOthersTest {
   }
 
   @Test
-  @KnownBug("later-copy-over-a-fork")
   void aCopyWithAnotherHistoryAtALaterVersionIsAFork(@TempDir Path folder) {
     expectForkFromCopy(folder, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatAHubPassesOn(boolean hubHeldIt, @TempDir Path folder) {
+    Head held = subscribeBehindTheHub(hubHeldIt, false, folder);
+    assertThat(ceres.zone("earth").head()).isEqualTo(held);
+    assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+    assertThat(hub.alarms()).noneMatch(alarm -> alarm.startsWith("forked-history"));
+
+    ceres.order(new FeedCommand.Adopt("earth"));
+    sea.awaitEqual("earth", earth, hub, ceres);
+  }
+
+  @Test
+  @KnownBug("hubs-copy-over-a-fork")
+  void soIsOneThatAHubHasWhileTheOriginIsSilent(@TempDir Path folder) {
+    Head held = subscribeBehindTheHub(true, true, folder);
+    assertThat(ceres.zone("earth").head()).as("hubs-copy-over-a-fork").isEqualTo(held);
+  }
+
+  /** Gives the head that Ceres had fetched before Earth went back. */
+  private Head subscribeBehindTheHub(boolean hubHeldIt, boolean originSilent, Path folder) {
+    Partials behind = ceres.addPartials();
+    ceres.replica.entry(() -> HELD.forEach(name -> behind.want(name, Type.A, false)));
+    sea.run(70_000);
+    Runnable rollBack = earth.replica.snapshot(folder);
+    sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;
+    earth.edit("earth");
+    sea.run(70_000);
+    Head held = ceres.zone("earth").head();
+    var _ = holdReplies();
+    rollBack.run();
+    earth.edit("earth", 2, 1, 4);
+    if (hubHeldIt) {
+      hub.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+      sea.awaitEqual("earth", earth, hub);
+    }
+    if (originSilent) {
+      sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("ceres");
+    }
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.run(900_000);
+    return held;
   }
 
   private void expectForkFromCopy(Path folder, int otherTransactions) {
@@ -179,7 +222,7 @@ class WholeForOthersTest {
     earth.edit("earth", otherTransactions, 1, 4);
     ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
     sea.run(900_000);
-    assertThat(hub.zone("earth").head()).as("later-copy-over-a-fork").isEqualTo(held);
+    assertThat(hub.zone("earth").head()).isEqualTo(held);
     assertThat(hub.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
