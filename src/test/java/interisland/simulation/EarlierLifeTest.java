@@ -13,6 +13,9 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Server;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
@@ -399,6 +402,89 @@ class EarlierLifeTest {
   }
 
   @Test
+  void aKeptSerialRepeatsNoneBeyondTheLastThatTheIslandKnowsOf() {
+    start(Neighbour.WHOLE);
+    for (int serial : new int[] {50, 1, 3}) {
+      add(SHOP, serial, true);
+      order("earth", new OwnZoneCommand.Remove(SHOP));
+    }
+    var store = gateway("earth").island().state().store();
+    assertThat(ReusedSerials.of(store, SHOP, 50)).isEqualTo(ReusedSerials.Reuse.KNOWN);
+    assertThat(ReusedSerials.of(store, SHOP, 51)).isEqualTo(ReusedSerials.Reuse.NONE);
+  }
+
+  @Test
+  void aFollowedZoneTakesNoChosenSerial() {
+    start(Neighbour.WHOLE);
+    follow(EARTH);
+    Site earth = world.site("earth");
+    Path backup = backUp();
+    assertThatThrownBy(() -> earth.restore(backup, earth.machines(), 1000, Map.of(EARTH, 300)))
+        .hasMessageContaining("follows a primary");
+  }
+
+  @Test
+  void aFollowedZoneLeapsOnceWhenARestoredIslandTakesItOver() {
+    start(Neighbour.NOTHING);
+    follow(EARTH);
+    restore(backUp());
+    order("earth", new UpstreamCommand.Rewind(ALL));
+    assertThat(reuseOf(280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(1278);
+
+    follow(EARTH);
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(1278);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1005", "true, 1006"})
+  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped, int expected) {
+    start(Neighbour.NOTHING);
+    restore(backUp());
+    copy(SHOP, 5);
+    order("earth", new UpstreamCommand.Unfollow(SHOP, dropped));
+    if (dropped) {
+      add(SHOP, 1);
+    }
+    world.run(1000);
+    assertThat(serialOf(SHOP)).isEqualTo(expected);
+  }
+
+  @Test
+  void aFollowedZoneIsTakenOverPastTheSerialThatANeighbourHolds() {
+    start(Neighbour.WHOLE);
+    follow(EARTH);
+    Path backup = backUp();
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    assertThat(setSerial(5000)).isNull();
+    world.run(20_000);
+    restore(backup);
+    assertThat(isReused(5000)).isTrue();
+
+    order("earth", new UpstreamCommand.Rewind(ALL));
+    order("earth", new UpstreamCommand.Unfollow(EARTH, false));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(100_005_000);
+  }
+
+  /** Its primary never replies. */
+  private Source follow(Name apex) {
+    Source source = new Source(apex, new Server("192.0.2.1", 53, null), World.DAY, false, null);
+    order("earth", new UpstreamCommand.Follow(source));
+    return source;
+  }
+
+  private void copy(Name apex, int serial) {
+    List<byte[]> parts = List.of(CopyCodec.encode(zone(apex, serial)).next());
+    order("earth", new UpstreamCommand.Install(follow(apex), parts, world.now()));
+  }
+
+  @Test
   void aZoneThatTheBackupLacksIsAddedPastTheSerialThatANeighbourHolds() {
     start(Neighbour.WHOLE);
     Name late = Name.of("late.earth.");
@@ -466,6 +552,35 @@ class EarlierLifeTest {
     restore(backup);
     add(SHOP, (int) 2_600_000_000L);
     assertThat(serialOf(SHOP)).isEqualTo((int) 2_600_000_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSerialOfALaterEpochIsPastAnEndingHoweverTheyCompare(boolean addedFirst) {
+    start(Neighbour.WHOLE);
+    Site earth = world.site("earth");
+    add(SHOP, 1);
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    earth.restore(backUp(), earth.machines(), 2_000_000_000);
+    world.run(40_000);
+    order("mars", new FeedCommand.Adopt("earth"));
+    Path backup = backUp();
+    add(SHOP, 1);
+    int shown = (int) 2_300_000_000L;
+    assertThat(setSerial(SHOP, shown)).isNull();
+    world.run(40_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+
+    if (addedFirst) {
+      add(SHOP, 1);
+    }
+    hearMars();
+    if (!addedFirst) {
+      add(SHOP, 1);
+    }
+
+    assertThat(serialOf(SHOP) - shown).isGreaterThanOrEqualTo(100_000_000);
   }
 
   @Test

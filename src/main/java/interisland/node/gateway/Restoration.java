@@ -15,6 +15,7 @@ import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
 import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
+import interisland.origin.serial.RestoredSerials.Reached;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
@@ -24,7 +25,6 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
-import interisland.zone.ZoneInfo;
 import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,7 +136,11 @@ public record Restoration(
               made.feeds().restoring();
               Endings endings = new Endings(state, made.ledger());
               for (Name apex : endings.removed()) {
-                RestoredSerials.note(state, apex, endings.lastSerial(apex).orElseThrow(), null);
+                RestoredSerials.note(
+                    state,
+                    apex,
+                    new Reached(endings.lastSerial(apex).orElseThrow(), endings.lastEpoch(apex)),
+                    null);
               }
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               made.post().restored();
@@ -144,6 +148,7 @@ public record Restoration(
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
+              made.upstream().restored();
               made.outside().leap(leap);
               Overrides.advance(state.zones(), time, leap);
               endings.leap(leap);
@@ -170,12 +175,19 @@ public record Restoration(
       throw new Refusal(
           Refusal.Reason.NOT_FOUND, "a serial is given for " + unknown + ", no zone of " + island);
     }
+    for (Zone zone : ownZones(state)) {
+      if (serials.containsKey(zone.apex()) && !SerialGuard.isNumberedBy(island, zone)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "in the backup %s follows a primary, which gives it its serials; leave out its --serial"
+                .formatted(zone.apex()));
+      }
+    }
   }
 
   private Renewed renew(Island made, Zone zone) {
     // A primary elsewhere owns the serial of a zone that follows it, and must confirm it first.
-    boolean waits =
-        zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN && !serials.containsKey(zone.apex());
+    boolean waits = !SerialGuard.isNumberedBy(island, zone);
     int next = serials.getOrDefault(zone.apex(), serial(zone) + (waits ? 0 : leap));
     if (next != serial(zone)) {
       Admission.checkUnsigned(
@@ -190,7 +202,8 @@ public record Restoration(
       ReusedSerials.suspect(made.state(), zone.apex(), next);
     }
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
-    RestoredSerials.note(made.state(), zone.apex(), serial(zone), next);
+    RestoredSerials.note(
+        made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
     Claim claim = made.state().zones().snapshot().claim(zone.apex());
     if (claim == null || !claim.island().equals(island)) {
       LapsedZones.hold(made.state(), zone.apex());

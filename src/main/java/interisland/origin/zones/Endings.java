@@ -2,6 +2,7 @@ package interisland.origin.zones;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
@@ -40,9 +41,14 @@ public final class Endings {
    *
    * @param leapt the sum of the island's leaps that this serial is known to be past, less any
    *     margin that it owes
+   * @param epoch the one that made this serial, from format 4
    */
   private record Ending(
-      int serial, long sequence, byte @Nullable [] digest, @Nullable Long leapt) {}
+      int serial,
+      long sequence,
+      byte @Nullable [] digest,
+      @Nullable Long leapt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch) {}
 
   /** What {@link Endings#firstSerial} reads of the state. */
   record Numbering(OptionalInt last, int leap, int format) {
@@ -68,19 +74,50 @@ public final class Endings {
   /** The last serial at an apex that now has no zone, be it of an own zone or of a replica. */
   public OptionalInt lastSerial(Name apex) {
     Ending ending = of(apex);
-    LastShown shown = LastShown.read(replica.store(), apex);
-    if (shown != null && (ending == null || !shown.origin().equals(replica.island()))) {
+    LastShown shown = shownSince(apex, ending);
+    if (shown != null) {
       return OptionalInt.of(shown.serial());
     }
     return ending == null ? OptionalInt.empty() : OptionalInt.of(ending.serial);
+  }
+
+  /** This island's epoch that made {@link #lastSerial}, if one is known to have. */
+  public @Nullable Long lastEpoch(Name apex) {
+    Ending ending = of(apex);
+    return ending == null || shownSince(apex, ending) != null ? null : ending.epoch;
+  }
+
+  /** Whether any serial of this epoch is known to come after {@link #lastSerial}. */
+  public boolean endedBefore(Name apex, long epoch) {
+    Long last = lastEpoch(apex);
+    return last != null && last < epoch;
+  }
+
+  private @Nullable LastShown shownSince(Name apex, @Nullable Ending ending) {
+    LastShown shown = LastShown.read(replica.store(), apex);
+    return shown != null && (ending == null || !shown.origin().equals(replica.island()))
+        ? shown
+        : null;
   }
 
   /** Whether a secondary may have this serial of a zone from another history than the present. */
   public Reuse reuseOf(Name apex, int serial) {
     Reuse noted = ReusedSerials.of(replica.store(), apex, serial);
     Zone zone = replica.zones().snapshot().get(apex);
-    boolean leapt = zone != null && SerialGuard.isNumberedBy(replica.island(), zone) && leaps() > 0;
+    boolean leapt = zone != null && zone.info().origin().equals(replica.island()) && leaps() > 0;
     return noted == Reuse.NONE && leapt ? Reuse.UNLIKELY : noted;
+  }
+
+  /** Notes the serials that a zone may repeat if it is added at this one, with no leap. */
+  void keep(Name apex, int serial) {
+    if (replica.format() < 4 || firstSerial(apex, serial) == serial) {
+      return;
+    }
+    if (owed(apex) > 0) {
+      ReusedSerials.suspect(replica, apex, serial);
+    } else {
+      ReusedSerials.note(replica.store(), apex, serial, lastSerial(apex).orElseThrow());
+    }
   }
 
   /** Whether these records are known not to be those that the apex last had. */
@@ -121,7 +158,7 @@ public final class Endings {
     }
   }
 
-  private long owed(Name apex) {
+  long owed(Name apex) {
     Ending ending = of(apex);
     return leaps() - (ending == null || ending.leapt == null ? 0 : ending.leapt);
   }
@@ -152,12 +189,17 @@ public final class Endings {
 
   /** Removes an own zone. */
   public void end(Zone zone) {
+    end(zone, leaps());
+  }
+
+  void end(Zone zone, long leapt) {
     Ending ending =
         new Ending(
             Serials.of(requireNonNull(zone.soa())),
             zone.head().sequence(),
             zone.head().digest(),
-            zone.info().behind() ? 0 : leaps());
+            zone.info().behind() ? Math.min(0, leapt) : leapt,
+            replica.format() > 3 ? zone.head().epoch() : null);
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());
@@ -176,7 +218,8 @@ public final class Endings {
             shown,
             old == null ? 0 : old.sequence,
             old != null && old.serial == shown ? old.digest : null,
-            leaps() - owed);
+            leaps() - owed,
+            old != null && old.serial == shown ? old.epoch : null);
     replica.store().put(key(apex), Cbor.encode(ending));
     LastShown.raise(replica.store(), apex, shown);
   }

@@ -9,6 +9,7 @@ import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.DeferredLeaps;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
@@ -40,8 +41,12 @@ final class ShortLeaps {
             .toList();
     for (int start = 0; start < held.size(); start += Control.MAX_POSITIONS) {
       int end = Math.min(held.size(), start + Control.MAX_POSITIONS);
-      SortedMap<Name, Integer> serials = new TreeMap<>();
-      held.subList(start, end).forEach(zone -> serials.put(zone.apex(), serial(zone)));
+      SortedMap<Name, Control.ToldSerial> serials = new TreeMap<>();
+      held.subList(start, end)
+          .forEach(
+              zone ->
+                  serials.put(
+                      zone.apex(), new Control.ToldSerial(zone.head().epoch(), serial(zone))));
       context.send(
           origin, new Control(origin, 0, new Control.Shown(epoch, serials, end < held.size())));
     }
@@ -59,23 +64,28 @@ final class ShortLeaps {
       settings.serialsHeard.add(island);
     }
     context.spendOnZones(shown.serials().size());
-    shown.serials().forEach((apex, told) -> pass(context, registry, apex, told));
+    shown
+        .serials()
+        .forEach((apex, told) -> pass(context, registry, apex, told.epoch(), told.serial()));
   }
 
   /** The rule for a told serial, whether its zone is here, was removed, or is yet to be added. */
-  private static void pass(Context context, Registry registry, Name apex, int told) {
+  private static void pass(Context context, Registry registry, Name apex, long epoch, int told) {
     Zone zone = context.zone(apex);
     boolean ours =
         zone == null
             ? context.island().equals(registry.topology().owner(apex))
-            : SerialGuard.isNumberedBy(context.island(), zone);
+            : zone.whole() && zone.info().origin().equals(context.island());
     RestoredSerials restored = RestoredSerials.of(context.replica(), apex);
     // After a leap, a serial from long before the backup can look like a newer one (RFC 1982).
-    if (!ours || restored.hadReached(told)) {
+    if (!ours || restored.hadReached(epoch, told)) {
       return;
     }
     Endings endings = new Endings(context.replica(), context.ledger());
-    int present = zone == null ? endings.lastSerial(apex).orElse(told) : serial(zone);
+    int present =
+        zone != null
+            ? serial(zone)
+            : endings.endedBefore(apex, epoch) ? told : endings.lastSerial(apex).orElse(told);
     int first = restored.firstOr(present);
     boolean passed = Serials.isNewer(present, told);
     boolean shared = Serials.isAtLeast(told, first);
@@ -95,6 +105,10 @@ final class ShortLeaps {
     if (shared) {
       // If its move is undone, it counts through the serials that a leap would have passed.
       ReusedSerials.note(context.store(), apex, first, left ? next : furthest);
+    }
+    if (!SerialGuard.isNumberedBy(context.island(), zone)) {
+      new DeferredLeaps(context.replica(), context.ledger()).owe(apex, next - present);
+      return;
     }
     boolean chosen = registry.settings.chosenSerials.contains(apex);
     if (next != present
