@@ -11,6 +11,8 @@ import org.slf4j.LoggerFactory;
 final class CatchUp {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SHORTCUT_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int LEAST_PATIENCE_TICKS = 3;
+  private static final int MOST_PATIENCE_TICKS = 1200;
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   private final DataFolder data;
@@ -20,6 +22,9 @@ final class CatchUp {
   private @Nullable CheckpointFetch fetch;
   private long retryNanos;
   private long nextShortcutNanos;
+
+  /** It doubles whenever it runs out, so that a slow source is given long enough in the end. */
+  private int patienceTicks = LEAST_PATIENCE_TICKS;
 
   /** The installer is given each copy, and whether it is fresh. It may move the copy's folder. */
   CatchUp(
@@ -48,16 +53,21 @@ final class CatchUp {
         new CheckpointFetch(
             source,
             request,
+            patienceTicks,
             folder,
             data::newestCheckpoint,
             around,
             peers,
             copy -> {
+              patienceTicks = LEAST_PATIENCE_TICKS;
               installer.accept(copy, request.fresh());
               end.run();
             },
             why -> {
               LOG.warn("no checkpoint came from {}: {}", source.name(), why);
+              if (why.equals(CheckpointFetch.SILENT)) {
+                patienceTicks = Math.min(2 * patienceTicks, MOST_PATIENCE_TICKS);
+              }
               retryNanos = around.raft().nanos() + RETRY_NANOS;
               end.run();
             });

@@ -30,10 +30,13 @@ final class CheckpointFetch {
   private static final int SYNC_BYTES = 16 << 20;
 
   private static final int MAX_SILENT_TICKS = 20;
-  private static final String SILENT = "it stopped sending";
+
+  /** Why a fetch ends that ran out of patience. */
+  static final String SILENT = "it stopped sending";
 
   private final Member source;
   private final PeerMessage.Fetch request;
+  private final int patienceTicks;
   private final Path folder;
   private final Environment around;
   private final Peers peers;
@@ -48,13 +51,17 @@ final class CheckpointFetch {
   private int working;
   private @Nullable String failure;
   private int silentTicks;
+  private int absentTicks;
 
   /**
    * Ends with a verified, durable copy or with a reason, and never while a file is being written.
+   *
+   * @param patienceTicks how long a source that has lost the lead may take to make its offer
    */
   CheckpointFetch(
       Member source,
       PeerMessage.Fetch request,
+      int patienceTicks,
       Path folder,
       Supplier<Checkpoint> own,
       Environment around,
@@ -65,6 +72,7 @@ final class CheckpointFetch {
     this.failed = failed;
     this.source = source;
     this.request = request;
+    this.patienceTicks = patienceTicks;
     this.folder = folder;
     this.around = around;
     this.peers = peers;
@@ -116,18 +124,33 @@ final class CheckpointFetch {
 
   /** Asks again, or gives up on a source that is gone. */
   void tick() {
+    absentTicks = peers.running().containsKey(source) ? 0 : absentTicks + 1;
     if (manifest == null) {
-      // Writing a fresh checkpoint may take the source any time.
-      if (source.equals(peers.claimedLeader()) || ++silentTicks < 3) {
-        peers.send(source, request);
-      } else {
+      // Writing a fresh checkpoint may take the source any time, and each new fetch needs another.
+      silentTicks = isBestSource() ? 0 : silentTicks + 1;
+      if (isOverdue(patienceTicks)) {
         fail(SILENT);
+      } else {
+        peers.send(source, request);
       }
-    } else if (!awaited.isEmpty() && ++silentTicks > MAX_SILENT_TICKS) {
-      fail(SILENT);
-    } else if (silentTicks > 1) {
-      awaited.forEach(read -> peers.send(source, read));
+    } else if (!awaited.isEmpty()) {
+      silentTicks++;
+      if (isOverdue(Math.max(patienceTicks, MAX_SILENT_TICKS))) {
+        fail(SILENT);
+      } else if (silentTicks > 1) {
+        awaited.forEach(read -> peers.send(source, read));
+      }
     }
+  }
+
+  /** Whether the source leads, or runs while nobody else does. */
+  private boolean isBestSource() {
+    Member leader = peers.claimedLeader();
+    return leader == null ? absentTicks == 0 : leader.equals(source);
+  }
+
+  private boolean isOverdue(int limitTicks) {
+    return silentTicks >= limitTicks || absentTicks > MAX_SILENT_TICKS;
   }
 
   private void advance(Manifest contents) {

@@ -40,6 +40,9 @@ final class SimulatedIsland {
     boolean up;
     LongPredicate failsOn = _ -> false;
 
+    /** How much longer than usual each piece of background work takes. */
+    long backgroundMs;
+
     Node(String name) {
       member = new Member(name, name + ":1");
     }
@@ -55,7 +58,7 @@ final class SimulatedIsland {
           new Environment(
               raft,
               costly(state),
-              task -> slow.schedule(random.nextInt(20), task),
+              task -> slow.schedule(backgroundMs + random.nextInt(20), task),
               disk,
               network.attach(member.address()),
               random,
