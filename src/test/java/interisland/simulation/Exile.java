@@ -66,6 +66,7 @@ final class Exile {
 
   private void passTime() {
     world.sites().forEach(site -> trial.hosts(site).holders.collect(site.voters().getFirst()));
+    trial.stories.forEach(Story::collect);
     world.run(50);
     world.skip(STEP_MS);
     trial.load(500, false);

@@ -85,6 +85,11 @@ final class Move implements Story {
     }
   }
 
+  @Override
+  public void collect() {
+    watch.collect();
+  }
+
   private void write(Name owner) {
     sites.forEach(site -> zones.write(site, apex, zones.newAddress(owner), () -> {}));
   }

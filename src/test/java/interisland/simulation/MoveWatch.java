@@ -123,8 +123,17 @@ final class MoveWatch {
 
   /** Reads the tickets that are left, and says which is not answered yet. */
   Optional<String> owed() {
+    collect();
+    return tickets.stream()
+        .filter(_ -> mustExist())
+        .findFirst()
+        .map(ticket -> ticket + " is never answered");
+  }
+
+  /** Reads the tickets that are left, and forgets those that are answered. */
+  void collect() {
     if (!mustExist()) {
-      return Optional.empty();
+      return;
     }
     for (Slip ticket : List.copyOf(tickets)) {
       Machine machine = ticket.site.voters().getFirst();
@@ -133,7 +142,6 @@ final class MoveWatch {
           machine.gateway().counter().ticket(ticket.id),
           read -> judge(ticket, read.slips().getFirst()));
     }
-    return tickets.stream().findFirst().map(ticket -> ticket + " is never answered");
   }
 
   private void judge(Slip ticket, TicketReader.Slip read) {

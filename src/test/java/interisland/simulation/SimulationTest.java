@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import interisland.base.store.MemoryDisk;
+import interisland.ticket.Tickets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The fixed seeds that every build runs. {@code bin/simulate} runs any others. */
@@ -45,6 +47,37 @@ class SimulationTest {
       assertThat(exiled.answers.stale).as("stale answers in seed %d", seed).isPositive();
       assertThat(exiled.timed).as("timed local answers in seed %d", seed).isPositive();
     }
+  }
+
+  /** A ticket that expired unread could not be told from one that was never answered. */
+  @Test
+  void aStorysClientsReadTheirTicketsBeforeAnExileExpiresThem() {
+    Trial trial = new Trial(SEEDS, _ -> {});
+    List<Long> readAt = new ArrayList<>(List.of(World.START));
+    trial.stories.add(
+        new Story() {
+          @Override
+          public void order() {}
+
+          @Override
+          public void use() {}
+
+          @Override
+          public void collect() {
+            assertThat(trial.world.now() - readAt.getLast()).isLessThan(Tickets.KEEP_ANSWERED_MS);
+            readAt.add(trial.world.now());
+          }
+
+          @Override
+          public Optional<String> owed() {
+            collect();
+            return Optional.empty();
+          }
+        });
+
+    trial.play();
+
+    assertThat(readAt.getLast() - World.START).isGreaterThan(365 * World.DAY);
   }
 
   @Test

@@ -10,6 +10,9 @@ interface Story {
   /** Does one thing that a client of the story's zones would. */
   void use();
 
+  /** Its clients read what they are waiting for, before it can expire. */
+  default void collect() {}
+
   /** Once faults have stopped: repeats the orders that are missing, and says what is not yet so. */
   Optional<String> owed();
 }
