@@ -3,10 +3,15 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Dialer;
+import interisland.external.xfr.ScriptedDialer;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -15,15 +20,24 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.ZoneFiles;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /** An alarm is raised only while there is something for an operator to do. */
@@ -110,6 +124,63 @@ class AlarmsTest {
     world.await(gateway("earth").island().state().propose(new DirectoryCommand.Replace(alone)));
     world.run(10_000);
     assertThat(alarms()).doesNotContain("misses-unanswered", "unacknowledged");
+  }
+
+  /** The origin then says nothing more of the resolver's zone, which stays withheld. */
+  @Test
+  void aRestoreWithholdsNothingOnceAllOfAResolversNamesAreInAnotherZone() {
+    Name vault = Name.of("vault.out.mars.");
+    Name www = Name.of("www." + vault);
+    world = new World(linked(island("earth", 1), island("mars", 1)), 1).start();
+    gateway("mars").callOut(resolverOf(new Rr(www, Type.A, 86_400, new byte[4])));
+    var way = new WayOut(vault.parent(), Servers.RESOLVER, World.DAY, 300, 99, List.of(Type.A));
+    order("mars", new OutsideCommand.Open(way));
+    world.run(10_000);
+    order("earth", new OutsideCommand.Preload(List.of(www)));
+    world.run(10_000);
+    assertThat(gateway("earth").fence().latest().zones().get(vault.parent()).size()).isOne();
+    Path backup;
+    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+
+    machine("earth").kill();
+    byte[] copy = CopyCodec.encode(zone(vault, 1)).next();
+    order("mars", new OwnZoneCommand.Add(vault, 1, 0, copy, true, World.DAY, false));
+    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
+    world.run(180_000);
+
+    assertThat(gateway("earth").fence().latest().zones().enclosing(www).apex()).isEqualTo(vault);
+    assertThat(alarms()).doesNotContain("withheld");
+  }
+
+  private static Dialer resolverOf(Rr record) {
+    return new Dialer() {
+      @Override
+      public int newId() {
+        return 1;
+      }
+
+      @Override
+      public CompletableFuture<byte[]> overUdp(
+          InetSocketAddress server, byte[] request, boolean asServer) {
+        Message query = Reply.parse(request);
+        List<Rr> found = query.getQuestion().getType() == Type.A ? List.of(record) : List.of();
+        Message reply = ScriptedDialer.reply(query, Rcode.NOERROR, found);
+        reply.getHeader().setFlag(Flags.RA);
+        return CompletableFuture.completedFuture(reply.toWire());
+      }
+
+      @Override
+      public CompletableFuture<?> overTcp(
+          InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+        return overUdp(server, request, false).thenApply(reader::test);
+      }
+    };
+  }
+
+  private void order(String island, Command<?> command) {
+    world.await(gateway(island).island().state().propose(command));
   }
 
   private List<String> alarms() {

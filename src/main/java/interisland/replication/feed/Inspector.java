@@ -8,6 +8,7 @@ import interisland.base.health.Stalls;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -288,7 +289,19 @@ final class Inspector {
     if (!measure && feed.catalog.size() > MAX_ZONES_MEASURED) {
       return raised.containsKey(new Key("withheld", feed.origin));
     }
-    return feed.behind().anyMatch(zone -> zone.size() > 0);
+    return feed.behind().anyMatch(this::isReadForAName);
+  }
+
+  /** An origin says nothing more of a partial replica whose names are all in zones below it now. */
+  private boolean isReadForAName(Zone zone) {
+    Zones zones = context.editor().snapshot();
+    for (Name name : zone.names()) {
+      Zone nearest = zones.enclosing(name);
+      if (nearest != null && nearest.apex().equals(zone.apex())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** It stays until the restore that it asks for. */
