@@ -181,6 +181,22 @@ class KnownBugsTest {
     assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
   }
 
+  /** The other two have run all along, and agree on the time. */
+  @Test
+  @KnownBug("fast-clock-delays-start")
+  void aGatewayThatStartsWithItsClockAheadAnswersAsSoonAsItHasJoined() {
+    start(3);
+    Machine node = machine("earth");
+    node.kill();
+    node.clockErrorMs = 3 * World.DAY;
+    node.start();
+    world.await(node.gateway().cluster().joined());
+    boolean served = world.runUntil(node::serves, 2000);
+
+    assertThat(world.runUntil(node::serves, 10_000)).isTrue();
+    assertThat(served).as("fast-clock-delays-start").isTrue();
+  }
+
   private Path backUp() {
     try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
       return Operator.copy(pinned.folder());

@@ -2,15 +2,19 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
@@ -51,6 +55,47 @@ class VettingTest {
     moveUnheard(whole);
     luna.order(new FeedCommand.Publish(Archipelago.patterns(ZONE)));
     requireShown();
+  }
+
+  @Test
+  void aQuestionThatWasPassedOverIsPutAgainWhenTheSuffixReturns() {
+    Federation lunas = askTooEarly();
+    Federation marss = sea.giving(ZONE, "mars");
+    sea.replan(marss);
+    sea.run(10_000);
+    sea.replan(lunas);
+    luna.add(ZONE, 3);
+    requireShown();
+  }
+
+  /** Earth never knows of a move from itself to Luna, so it tells Luna nothing unasked. */
+  @Test
+  @KnownBug("early-question-waits-an-hour")
+  void aQuestionThatWasPassedOverIsAnsweredOnceTheOldIslandKnows() {
+    Federation lunas = askTooEarly();
+    Federation marss = sea.giving(ZONE, "mars");
+    sea.replan(marss);
+    sea.run(10_000);
+    luna.order(new DirectoryCommand.Replace(lunas));
+    sea.run(10_000);
+    sea.replan(lunas);
+    luna.add(ZONE, 3);
+    sea.run(600_000);
+    Status early = atMars();
+
+    sea.run(3_600_000);
+    requireShown();
+    assertThat(early).as("early-question-waits-an-hour").isEqualTo(Status.OK);
+  }
+
+  /** Only Luna hears that the suffix is its own, and asks Earth. Gives that federation. */
+  private Federation askTooEarly() {
+    mars = sea.found("mars", "*.earth.");
+    sea.run(70_000);
+    Federation lunas = sea.giving(ZONE, "luna");
+    luna.order(new DirectoryCommand.Replace(lunas));
+    sea.run(10_000);
+    return lunas;
   }
 
   private void moveUnheard(boolean whole) {
