@@ -43,8 +43,8 @@ Probe by default, allow repeats by name, and require a cause for each refusal. T
 | K123 | The excuse needs a full disk in that process's life. |
 | K124 | Unchanged. No margin was derived. |
 | K125 | The false alarm is [traced and fixed](bugs/k103-move-raises-foreign-zone.md). |
-| K126 | A restore or a dismissal excuses one skip of each replica that it can reach. A seeded or restored replica starts from what it holds. |
+| K126 | A restore excuses one later skip of every replica, and a dismissal one of each replica that it can reach. A seeded or restored replica starts from what it holds. |
 | K127 | `ClockTest`'s old bound was tried, and fails by 12 to 26 mission ms, which is under half a real millisecond. The lead may now be one real millisecond, not a mission second. `RetentionTest`'s old 2,200 bytes are less than one of its transactions, which take 3,100; that constant is now the bound. `MoveTest` without its wait fails on the `feed-rejected` that format 2 had rightly raised, which lasts until the next retry; the wait stays. |
-| K128 | `UpgradeIT` asserts a failing exit again, and `SweepTest` has format 2 with restarts again. The bound on a wildcard's share and the test of two checks at once are not back. |
+| K128 | `SweepTest` has format 2 with restarts again. `UpgradeIT`'s failing exit was tried, and was wrong for 0.2 and 0.3: those released programs stay up, and the test sees that they answer nothing. The bound on a wildcard's share and the test of two checks at once are not back. |
 | K131 | Times are judged by default. Faults that leave the way open excuse 30 s of lag in all, and overlaps count once. A forged record that stands still for four minutes under kills is caught. A returning gateway's refusals are still left out. |
 | K132 | Link bytes are weighed by default, in `bin/test` too. The upgrade's allowance is still a total, and P8 is still judged by counts. |

@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
@@ -41,10 +42,14 @@ class UpgradeIT {
         load.awaitProgress();
 
         drill.kill("earth-2");
-        Shell.Result refused = Shell.run(earlier, "node", drill.config("earth-2"));
-        assertThat(refused.status()).isNotZero();
-        assertThat(refused.out() + refused.err())
-            .contains("the data is in format " + NEWEST_FORMAT);
+        drill.lab().lab().start("earth-2", earlier);
+        eventually(
+            () ->
+                assertThat(drill.lab().lab().log("earth-2"))
+                    .content()
+                    .contains("the data is in format " + NEWEST_FORMAT));
+        assertThatThrownBy(() -> drill.lookUp("earth-2", "earth.")).isInstanceOf(IOException.class);
+        drill.kill("earth-2");
         drill.lab().restart("earth-2");
         load.awaitProgress();
       }
