@@ -433,7 +433,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
-| `many-zones-after-a-rollback` | open | [notes](bugs/zone-number-given-out-twice.md) |
+| `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
@@ -465,20 +465,20 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `zone_hidden_after_rollback_stays_served` | fixed | [notes](bugs/zone_hidden_after_rollback_stays_served.md) |
 | `dispute_in_one_slice_hides_wrong_ticket` | fixed | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
 | `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
-| `later-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `later-copy-over-a-fork` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
 | `override_of_outside_name_leaks_by_resolver` | open; a fix was undone | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `localhost_soa_is_taken_for_override` | fixed | [notes](bugs/localhost_soa_is_taken_for_override.md) |
 | `short_ttl_stays_expired_after_outage` | fixed | [notes](bugs/short_ttl_stays_expired_after_outage.md) |
 | `clean_thin_link_waits_after_one_loss` | fixed | [notes](bugs/clean_thin_link_waits_after_one_loss.md) |
-| `wiped_relay_gets_large_plan_slowly` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `wiped_relay_gets_large_plan_slowly` | partly fixed | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `moved_site_folder_raises_false_alarm` | fixed | [notes](bugs/moved_site_folder_raises_false_alarm.md) |
 | `replace_by_latest_member_only_removes` | fixed | [notes](bugs/replace_by_latest_member_only_removes.md) |
 | `removed_hidden_zones_leak_by_heirs_resolver` | fixed | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
 | `removed_hidden_zones_leak_when_old_island_leaves` | fixed | [notes](bugs/removed_zones_crowd_out_hidden_zone.md) |
 | `ceded_zone_leaps_past_its_heir` | fixed | [notes](bugs/ceded_zone_leaps_past_its_heir.md) |
-| `old_ending_hides_told_serial` | open | [notes](bugs/old_ending_hides_told_serial.md) |
+| `old_ending_hides_told_serial` | fixed | [notes](bugs/old_ending_hides_told_serial.md) |
 | `corrected_origin_clock_freshens_followed_zone` | partly fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `member_added_in_dispute_answers_wrongly` | fixed | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
@@ -496,6 +496,31 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
 | `restored-partial-of-a-moved-zone` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `two-moves-heard-as-one` | open | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
+| `returning_gateway_counts_outage_twice` | fixed | [notes](bugs/returning_gateway_counts_outage_twice.md) |
+| `alias_moved_in_busy_zone_misses` | fixed | [notes](bugs/alias_moved_in_busy_zone_misses.md) |
+| `name_used_in_blackout_is_dropped` | fixed | [notes](bugs/name_used_in_blackout_is_dropped.md) |
+| `use_of_whole_zone_does_not_keep_name` | fixed | [notes](bugs/use_of_whole_zone_does_not_keep_name.md) |
+| `alias_target_expires_before_alias` | fixed | [notes](bugs/alias_target_expires_before_alias.md) |
+| `grown_name_leaves_ticket_unreadable` | fixed | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
+| `clock_step_refuses_pending_ticket` | fixed | [notes](bugs/clock_step_refuses_pending_ticket.md) |
+| `one_fast_clock_at_start_refuses_tickets` | fixed | [notes](bugs/one_fast_clock_at_start_refuses_tickets.md) |
+| `corrected_clock_freshens_dead_resolver` | fixed | [notes](bugs/corrected_clock_freshens_dead_resolver.md) |
+| `corrected_clock_freshens_dead_primary_at_origin` | fixed | [notes](bugs/corrected_clock_freshens_dead_primary_at_origin.md) |
+| `signed_load_with_same_serial_breaks_signature` | fixed | [notes](bugs/signed_load_with_same_serial_breaks_signature.md) |
+| `chosen_serial_gives_followed_zone_wrong_records` | fixed | [notes](bugs/chosen_serial_gives_followed_zone_wrong_records.md) |
+| `secondary_mixes_after_restore_with_primary` | fixed | [notes](bugs/secondary_mixes_after_restore_with_primary.md) |
+| `secondary_mixes_after_rewind_of_followed_zone` | fixed | [notes](bugs/secondary_mixes_after_rewind_of_followed_zone.md) |
+| `withheld-alarm-for-no-name` | fixed | [notes](bugs/withheld-alarm-for-no-name.md) |
+| `corrected_slow_clock_keeps_alarm` | partly fixed | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
+| `restore_before_primary_remove_lowers_serial` | partly fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
+| `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
+| `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
+| `fast-clock-delays-start` | open | [notes](bugs/fast-clock-delays-start.md) |
+| `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
+| `witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `foreign-zone-after-move` | open | [notes](bugs/foreign-zone-after-move.md) |
+| `many-zones-forgotten-and-reused` | open | [notes](bugs/zone-number-given-out-twice.md) |
+| `hubs-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -598,7 +623,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | partly fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
 | K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
-| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed, but for islands of 0.2 | [notes](bugs/k103-move-raises-foreign-zone.md) |
+| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | partly fixed: `foreign-zone-after-move` | [notes](bugs/k103-move-raises-foreign-zone.md) |
 | K104. After an unplanned cut behind a relay, the dashboard's "Still to come" read 124 serials when 19,875 were left. It was right in 2 drains of 7. | open | [notes](bugs/k104-backlog-behind-a-relay.md) |
 | K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | fixed | [notes](bugs/k105-dashboard-stays-green.md) |
 | K106. The dashboard ignores a ticket link pasted into an open tab, does not show a pending ticket's name, takes "As of" from the browser's clock, and pushes ages out of view beside a long zone name at 360 px. | a feature or speed, and left |  |

@@ -1,6 +1,6 @@
 # The limits that may have no fix
 
-The list of known bugs of 0.3.0 sorted 32 rows as perhaps having no fix. This page gives the reason for each, or says that a fix is left to try. These are arguments from reading. No check has tried to refute them.
+The list of known bugs of 0.3.0 sorted 32 rows as perhaps having no fix. This page gives the reason for each, or says that a fix is left to try. These are arguments from reading. An independent check [refuted some in part](#what-an-independent-check-refuted).
 
 ## No evidence can reach the gateway
 
@@ -48,3 +48,16 @@ The list of known bugs of 0.3.0 sorted 32 rows as perhaps having no fix. This pa
 ## Elsewhere
 
 [The table of bugs](README.md#bugs) links the arguments for K14, K23, K31, the second reader of an inbox, a ticket that a restore answers twice, a `hide` that a restore loses, and a zone that is removed before its move is known.
+
+## What an independent check refuted
+
+These parts have a fix left to try. The check argued them from reading, and could not refute the other rows.
+
+| row | what the argument above misses |
+|---|---|
+| K141 | Changes that `adopt` drops at a replica still exist there, and could be offered to the restored origin. |
+| K45 | The gateway could ask for proof of the address, by TCP or a cookie, before it gives a ticket. That costs a round trip, and changes T1. |
+| K152 | A gateway that ran through the step has a monotonic clock. Only a restart or a paused machine hides the step. |
+| K111 | The limit of 512 KiB is the product's own, and a whole replica serves such a name. |
+| K68 | `refill --retry` skips nothing, so it could be tried unasked. |
+| K25, K146, K149 | The argument does not cover an origin's clock that is far ahead, jumps in an island's own zones, or one gateway that lies. |

@@ -48,3 +48,5 @@ Probe by default, allow repeats by name, and require a cause for each refusal. T
 | K128 | `SweepTest` has format 2 with restarts again. `UpgradeIT`'s failing exit was tried, and was wrong for 0.2 and 0.3: those released programs stay up, and the test sees that they answer nothing. The bound on a wildcard's share and the test of two checks at once are not back. |
 | K131 | Times are judged by default. Faults that leave the way open excuse 30 s of lag in all, and overlaps count once. A forged record that stands still for four minutes under kills is caught. A returning gateway's refusals are still left out. |
 | K132 | Link bytes are weighed by default, in `bin/test` too. The upgrade's allowance is still a total, and P8 is still judged by counts. |
+
+An independent check judged these changes, mostly by reading, and found none weaker than before. It measured the same leads and sizes. It also accepted `RecoveryTest`'s replacement (664ae649), which no longer covers a replica that holds only a denial, and K100's tests.

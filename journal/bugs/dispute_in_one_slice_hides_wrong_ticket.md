@@ -15,3 +15,5 @@ Found by the independent check of the cluster's fixes. No script showed it relia
 **Ways not taken.** Keeping a doubt for each slice is hard, as slices have no fixed bounds. Refusing tickets at any difference in the store stops them for faults that do not touch them.
 
 A restarted leader also forgot the slice. [The greetings now carry it](member_added_in_dispute_answers_wrongly.md).
+
+**An independent check of the fix reports:** "Only read; I saw no fault in the change, and did not run a dispute that spans two slices."

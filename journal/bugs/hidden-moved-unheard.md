@@ -29,3 +29,5 @@ The cost is that such an island's zones miss elsewhere until that island is hear
   With no public zone above it, a mark at the suffix could stand for it. That was not built.
 
 **An independent check reports:** "ran moves with the old island cut off, with whole and partial readers, an alias, `publish`, `zone remove`, a kill, and a restore of either island, which held, but a resolver zone and a suffix that moves twice still leak (two finds)."
+
+**An independent check of the fix reports:** "An island rebuilt from a stated entry held its zones while the island above was cut off, and released them when it was heard. I did not run a hidden zone going to a brand-new island."

@@ -19,3 +19,5 @@ A second cause showed in the test. A zone that Luna held back was in Luna's list
 
 **Still open.** An island that hears of two moves at once never learns who had the suffix in between, and drops that island's word (`two-moves-heard-as-one`, in `EarlierIslandsTest`).
 The directory keeps only the latest statement on each party. An authority could state a suffix's earlier islands, which changes signed statements that 0.3 must pass on.
+
+**An independent check of the fix reports:** "Its script passes. A suffix that moves in two orders, with no owner in between, still leaks, and one that is narrowed during the wait holds public zones back for good (two finds, both old)."

@@ -29,3 +29,5 @@ A disk that is short of room has no twins, so one bad bit still cost everything 
 ## What the independent checks tried
 
 The independent check flipped a bit in a zone's file, a table and a file of large values, under a running gateway and after a power cut, and the gateway mended unaided. It also cut the power seven times under load, five of them while a twin was being written, beside a gateway of 0.3 and twice going back to 0.3. No sampled update was missing.
+
+**An independent check of the fix reports:** "On a nearly full disk, parity mended 60 KiB of a zone's file and a bit in a store table, MANIFEST and CURRENT. A bad bit in the checkpoint's own manifest still loses the gateway, and salvage refuses it (bad_manifest_loses_lone_gateway)."

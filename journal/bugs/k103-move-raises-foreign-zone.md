@@ -24,3 +24,5 @@ The wrong guess was that it takes several moves; one is enough.
 ## What the independent checks tried
 
 The independent check read the change and saw no defect. It ran nothing for it.
+
+**An independent check of the fix reports:** "Seeds 180 and 277 pass, and one real move with a whole replica left no alarm on three islands. I did not run either without the fix, nor try a real disagreement about suffixes."

@@ -27,3 +27,5 @@ K76. Found by reading the manual.
 ## What the independent checks tried
 
 The independent check started a lone gateway on ext4 with 0 to 32 MB free. It answered with 32 MB, but not with 22 MB or less, and each time took updates within 3 s of there being room.
+
+**An independent check of the fix reports:** "A lone gateway answered with 4 MB free when the temporary folder was usable, noexec, or of only 8 or 16 MB, and with 45 MB free when /dev/shm was noexec too. It left no files in either place."

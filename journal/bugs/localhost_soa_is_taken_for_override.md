@@ -13,3 +13,5 @@ Script: `localhost_soa_is_taken_for_override`. Found by the independent check of
 **Cost.** A resolver that forwards an outside name to the gateway is believed again once the override ends, for the denial's TTL.
 
 **An independent check reports:** "I reran the finder's script once, and it passed."
+
+**An independent check of the fix reports:** "On one island behind real Unbound and BIND, a zone with Debian's localhost SOA gave NODATA at its apex and below, followed the removal of its MX, and was right during and after an override. No second island was asked."

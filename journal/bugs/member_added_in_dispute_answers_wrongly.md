@@ -16,3 +16,5 @@ The greeting comes before the node can answer: a leader in a dispute greets befo
 **Limit.** If every member that has seen the difference is down or restarted at once, it must be found anew.
 
 **Ways not taken.** Allowing only removals would have left the refill and the restart. Having confirmed members take doubts too would let one wrong member that misses a digest stop a sound majority.
+
+**An independent check of the fix reports:** "Its script passes. In a dispute of two I also restarted the right member and then the wrong one, and all 959 replies were refusals."

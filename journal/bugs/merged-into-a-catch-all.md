@@ -23,3 +23,5 @@ It decides from the snapshot that it answers from, so an update shows at once. I
 `ZoneAboveTest.aSuffixDoesNotHideThemAtAnIslandThatFetchesTheRootZonesNames` is expected to fail.
 
 **An independent check reports of the first fix:** "added and deleted a root zone's only name under a second suffix, with whole and partial replicas, which gave a lasting NXDOMAIN at the partial one and a second of wrong answers at the origin (two finds)."
+
+**An independent check of the fix reports:** "Asked 19 questions by DNS and HTTP at the origin and at a whole and a partial replica, read three gateways after each of 60 updates, and hid, published, removed and unsubscribed zones. Nothing was falsely denied; the partial replica still refuses the names, and gives an alias to one without its address."

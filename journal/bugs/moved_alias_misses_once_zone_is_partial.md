@@ -14,3 +14,5 @@ Script: `moved_alias_misses_once_zone_is_partial`. Found by the independent chec
 
 **Open: `moved-alias-into-another-zone`.** A new target in another zone that also turns partial still misses until the link is back. Zones turn partial one at a time, and nothing lists the aliases that lead into one.
 Reading every held name for each zone would stall an `unsubscribe` of many zones, so that was not built. `KeptAliasesTest.aTargetInAnotherZoneIsKept` is expected to fail.
+
+**An independent check of the fix reports:** "Moved 12 held aliases (to a wildcard, a DNAME, a cut, an absent name, a loop, chains of 16 and 21) and unsubscribed in a blackout, with three gateways, a restart of all, later edits, and again with a 0.3.0 origin. All equalled the origin, except that a target of 600 kB, which is over the limit of K111, missed once the link was back."

@@ -15,3 +15,5 @@ For the same reason a resolver's zone above the suffix tells no name under it un
 
 **The same mistake after a restore.** [That wait](restore_publishes_hidden_zone.md) also covered only whole zones, so a resolver's names left before the island knew what it had hidden. It now covers both, as `aRestoreHoldsItBackUntilNoEarlierFollowerIsAwaited` demands.
 The cost is that a restored way out answers other islands only once an earlier follower is heard.
+
+**An independent check of the fix reports:** "Its script passes. Hidden and public resolver zones were held and then hidden or released rightly with three gateways and kills, a restore during the wait and 0.3 readers, and a restored resolver island kept a later `hide`."

@@ -15,3 +15,5 @@ That also ends the leaks past 990 zones.
 **Cost.** The set is in memory and in every checkpoint. It is not in the hiding note, which must fit one message, so a restore from before the move needs the old island's answer again.
 
 **Not taken.** Only putting live names first would have left `hide` refused, and the removed zones open to a resolver.
+
+**An independent check of the fix reports:** "Its script passes. I read the changed CrowdedMoveTest, which is stricter than the old one."

@@ -12,3 +12,5 @@ The note goes when the replacement is undone: when the old name is added again, 
 **Tests.** In `ClusterNodeTest`: `anIslandOfFourRefusesAReplacementByAMember`, `anIslandThatGrewRefusesAReplacementByAMember` and `aReplacementThatWasUndoneExcusesNoOrder` failed without the fix. `aReplacementIsFinishedAtItsNewNodeAfterAPowerCut` guards the repeat.
 
 **Cost.** A replacement takes half a second longer, and a mistaken one is refused only once a leader answers. The entry and two messages are new, so before format 4 a repeat is refused, as in 0.3, and `member add` or `member remove` finishes it. A gateway that has no state yet refuses the order.
+
+**An independent check of the fix reports:** "Its script passes. Replacements worked during and after a rolling upgrade from 0.3, repeats were taken in format 4, and mistaken names were refused, also after a restore."

@@ -12,3 +12,5 @@ One more look after a second would miss a refresh that takes longer than that.
 **Test.** `OutsideTest.aShortTtlRecoversBehindAResolverThatRefreshesAfterItAnswers`, with a quick refresh, a slow one, and one expired type among sound ones.
 
 **Cost.** With the default of 300 s, such a name is looked up ten times in 811 s, where it was under three. A TTL that is shorter than the time which its refresh takes can still fall between two looks.
+
+**An independent check of the fix reports:** "Behind real Unbound with all default types, TTLs of 0 to 20 s, an alias and a new name all recovered within 11 s of a 25 s outage. The fix lets one dead name raise resolver-failing again after the first back-off (a find), and a deleted name ended as NODATA because Unbound kept an expired NODATA for its SOA type."

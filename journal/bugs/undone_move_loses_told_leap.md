@@ -11,3 +11,5 @@ Script: `undone_move_loses_told_leap`. Found by the independent check of [the fi
 **Test.** The last assertion of `EarlierLifeTest.aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap`.
 
 **Cost.** If such a move is undone, secondaries take the zone whole at every change until its serial is raised by 100 million. No independent check has tried this fix.
+
+**An independent check of the fix reports:** "After two restores and an undone local move, an IXFR from a serial of the earlier life got the whole zone. I ran that once, with no real secondary."

@@ -14,3 +14,5 @@ The follower believes it only after it has heard the leader without a break for 
 **Cost.** A cut of between 0.6 and 5 s used to delay that node's updates, and now refuses them. A follower that is down is sent one more small message with each heartbeat. Until the island is in format 4, the wait is as before.
 
 **A way not taken.** Forwarding by another peer would get the command into the log. But a leader sends no entries to a follower that stays silent, so that follower could not read the result.
+
+**An independent check of the fix reports:** "Its script passes, with 0.71 s for the slowest update. A follower with a link cut down to 10 Mbit/s or with syncs of 300 ms refused nothing, and with syncs of 700 ms it timed out after 5 s as before the fix."

@@ -14,3 +14,5 @@ A whole replica of a hidden zone is then kept but not shown, and a partial one i
 **Cost.** Two small messages. The zone is served for one more round trip. The origin cannot check that the asker ever had the zone, so a member island that runs altered code can learn whether a pattern covers a name that it guesses.
 
 **A failed attempt.** Withdrawing every forgotten zone when the note changes needs no message. But an order about another zone then stopped it, which `RollbackTest.theOtherZonesGoOnBesideAForgottenOne` forbids.
+
+**An independent check of the fix reports:** "Its script passes, also with the replica two links from the origin, where the zone that was not hidden stayed served."
