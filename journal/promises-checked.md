@@ -126,3 +126,16 @@ At full size, for 0.3.0 and 565bfe43 in turn, all six runs passed with all 20,42
 | their misses' p99, ms | 21.5, 23.0, 23.6 | 26.1, 24.1, 25.1 |
 | catching up, s | 67.8, 67.7, 67.8 | 67.6, 67.6, 67.7 |
 | peak memory, MiB | 494, 492, 497 | 499, 497, 500 |
+
+## Fresh seeds
+
+At 00babdba, 4,988 of the 5,000 seeds from 600000 passed, and all ended.
+
+| seeds | cause |
+|---|---|
+| 600300, 602750, 602800, 602950 | [the check read a ticket after it had expired](bugs/ticket-expired-unread.md) |
+| 602563, 603029, and by their alarms 604356 and 604784 | [`witness-behind-a-hub`](bugs/witness-behind-a-hub.md) |
+| 600569 | [`fast-clock-delays-start`](bugs/fast-clock-delays-start.md) |
+| 600923 | [`early-question-waits-an-hour`](bugs/early-question-waits-an-hour.md) |
+| 601226 | [`withheld-alarm-for-no-name`](bugs/withheld-alarm-for-no-name.md) |
+| 601353 | [`foreign-zone-after-move`](bugs/foreign-zone-after-move.md) |
