@@ -11,5 +11,6 @@ Script: `corrected_slow_clock_keeps_alarm`. Found by the independent check of th
 **Test.** `ClockTest.aSlowClockThatIsSetRightAfterAnOutageKeepsNoAlarm`, which fails without the fix.
 
 **Cost.** If most clocks start behind and are then set too far forward, no alarm says so. That looks the same as a longer outage.
+`ClockTest.slowClocksThatAreSetTooFarForwardAfterAnOutageAreNamed` is expected to fail, as `slow-clocks-set-too-far`.
 
 **What has no fix.** If most clocks start slow by less than the outage, they look right, and the correction gives the same readings as a wrong step after a shorter outage. The alarm then stays for a day, or until `accept-clocks`.

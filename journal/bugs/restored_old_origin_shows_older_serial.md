@@ -14,5 +14,6 @@ The alarm is `moved-before-restore`. The hold ends with `zone remove`, `rewind` 
 **Cost.** The zone misses at its old island, also if that had never shown the new origin's. A move by `--local` after a restore can be taken for an earlier one, as it has no time of its own.
 
 **What no evidence reaches.** Until the island hears of the move, it is like [any zone that outran the leap](k23-zone-outruns-the-leap.md). The directory keeps only a party's last terms, so a move looks later than the restore if either party's terms were stated again before the island heard it.
+`EarlierLifeTest.aZoneThatMovedAwayShowsNoOlderSerialBeforeTheMoveIsHeard` shows the first of these. It is expected to fail, as `move-unheard-after-restore`.
 
 **An independent check of the fix reports:** "Its script passes, and a signed zone kept waiting for its signer when the move was called off. The fix makes `zone export` fail after a restore in a move, and a suffix that returns still shows an older serial (two finds)."

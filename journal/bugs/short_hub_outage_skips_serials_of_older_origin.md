@@ -13,5 +13,6 @@ In one run each, the check saw no skip once either of the two was upgraded.
 
 **Cost.** With such a hub, changes wait six hours, and a hub that still sends but takes nothing in is not gone round.
 
-**What remains, by reading.** A return to an older hub just before a blackout can still skip serials after a longer outage, as in 0.3, or after a planned gap.
+**What remains.** A return to an older hub just before a blackout can still skip serials after a longer outage, as in 0.3, or after a planned gap.
 Planned gaps are still gone round, since an older hub whose contacts have ended would otherwise stop the feed for good.
+`HandoverTest.aReturningIslandSkipsNothingThoughHubAndOriginAreOfFormat3` shows the skip, with a plan that takes the island away and brings it back. It is expected to fail, as `return-to-an-older-hub`.

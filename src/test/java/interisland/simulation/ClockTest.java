@@ -190,6 +190,26 @@ class ClockTest {
     assertThat(alarms(world)).hasSize(nodes);
   }
 
+  /** The readings are those of an outage that was a day longer. */
+  @Test
+  @KnownBug("slow-clocks-set-too-far")
+  void slowClocksThatAreSetTooFarForwardAfterAnOutageAreNamed() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    List<Machine> all = world.site("tharsis").machines();
+    all.forEach(Machine::kill);
+    world.skip(3 * World.HOUR);
+    all.forEach(machine -> machine.clockErrorMs = -World.DAY);
+    all.forEach(Machine::start);
+    world.run(ALARM_MS);
+    assertThat(alarms(world)).hasSize(3);
+
+    set(world, all, World.DAY, false);
+    world.run(ALARM_MS);
+
+    assertThat(alarms(world)).as("slow-clocks-set-too-far").containsAll(names(all));
+  }
+
   @Test
   void aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale() {
     World world = new World(byRelay(3, true), 1).start();

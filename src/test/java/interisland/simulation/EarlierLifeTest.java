@@ -3,6 +3,7 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryDisk;
@@ -635,6 +636,29 @@ class EarlierLifeTest {
   }
 
   @Test
+  @KnownBug("move-unheard-after-restore")
+  void aZoneThatMovedAwayShowsNoOlderSerialBeforeTheMoveIsHeard() {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    Path backup = backUp();
+    giveMars(false, SHOP);
+    world.run(20_000);
+    byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
+    order("mars", new OwnZoneCommand.Add(SHOP, 1, 0, part, true, World.DAY, false));
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    order("earth", new FeedCommand.Subscribe(List.of(ZonePattern.of("shop.earth."))));
+    world.run(20_000);
+    assertThat(shownSerialsOfShop()).containsExactly(5000);
+
+    world.space.cutOff("earth", true);
+    restore(backup);
+
+    assertThat(shownSerialsOfShop())
+        .as("move-unheard-after-restore")
+        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+  }
+
+  @Test
   void oneThatMovesAwayAfterItIsServed() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
@@ -646,8 +670,18 @@ class EarlierLifeTest {
   }
 
   private Answer.Status statusOfShop() {
-    return Lookup.answer(gateway("earth").fence().latest().zones(), SHOP, Type.SOA, world.now())
-        .status();
+    return answerOfShop().status();
+  }
+
+  private List<Integer> shownSerialsOfShop() {
+    Answer answer = answerOfShop();
+    return answer.status() == Answer.Status.OK
+        ? List.of(answer.zones().getFirst().serial())
+        : List.of();
+  }
+
+  private Answer answerOfShop() {
+    return Lookup.answer(gateway("earth").fence().latest().zones(), SHOP, Type.SOA, world.now());
   }
 
   private void giveMars(boolean local, Name... more) {

@@ -3,6 +3,7 @@ package interisland.simulation;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
@@ -190,6 +191,27 @@ class LostStateTest {
     wipeRelay();
 
     assertThat(world.runUntil(this::hasArrived, 40_000)).isTrue();
+  }
+
+  @Test
+  @KnownBug("relay-wiped-before-its-report")
+  void aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate() {
+    world = found(1);
+    silenceRelayAfterLargePlan();
+    world.skip(2 * World.HOUR);
+    world.run(60_000);
+    world.space.cutOff("orbiter", false);
+    wipeRelay();
+    assertThat(world.runUntil(() -> !hopToRelay().silent(), 40_000)).isTrue();
+    relay().kill();
+    assertThat(world.runUntil(() -> hopToRelay().silent(), 120_000)).isTrue();
+    world.run(60_000);
+
+    wipeRelay();
+
+    boolean inTime = world.runUntil(this::hasArrived, 40_000);
+    assertThat(world.runUntil(this::hasArrived, 600_000)).isTrue();
+    assertThat(inTime).as("relay-wiped-before-its-report").isTrue();
   }
 
   /** It answers an invitation, but its own order leaves it no contact in which to report. */

@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.raft.SimulatedIsland.Node;
 import java.util.List;
@@ -35,6 +36,32 @@ class SlowRefillTest {
     assertThat(emptied.condition()).isEqualTo(ClusterStatus.Condition.RUNNING);
     others.forEach(node -> node.backgroundMs = 0);
     island.assertConverges();
+  }
+
+  @Test
+  @KnownBug("stalled-follower-costs-an-election")
+  void stallsOfTheOneFollowerThatIsLeftCostNoElection() {
+    island.assertConverges();
+    island.followers().getFirst().kill();
+    int term = island.leader().log.status().term();
+
+    stallFollower(300);
+    assertThat(island.leader().log.status().term()).isEqualTo(term);
+
+    stallFollower(600);
+    assertThat(island.leader().log.status().term())
+        .as("stalled-follower-costs-an-election")
+        .isEqualTo(term);
+  }
+
+  private void stallFollower(int ms) {
+    for (int stall = 0; stall < 3; stall++) {
+      Node follower = island.followers().stream().filter(node -> node.up).findFirst().orElseThrow();
+      follower.raft.pause();
+      island.run(ms);
+      follower.raft.resume();
+      island.run(3000);
+    }
   }
 
   @Test

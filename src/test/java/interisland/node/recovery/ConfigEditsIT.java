@@ -3,6 +3,8 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
+import interisland.node.config.ConfigWatch;
 import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
@@ -19,6 +21,18 @@ class ConfigEditsIT {
     String config = Files.readString(drill.config(NODE));
     assertThat(config).containsPattern(old);
     Files.writeString(drill.config(NODE), config.replaceFirst(old, text));
+  }
+
+  private static Path addZoneToConfigAndIsland(Drill drill, Path folder) throws Exception {
+    Path zone =
+        Files.writeString(
+            folder.resolve("new.zone"),
+            "$ORIGIN new.earth.\n@ 60 SOA ns.earth. a.earth. 1 60 60 60 60\n@ 60 NS ns.earth.\n");
+    edit(drill, "(?m)^zones = \\[", "zones = ['" + zone + "', ");
+    drill.awaitAlarm(NODE, "zones (" + zone + ")");
+    drill.lab().command("zone", "add", zone.toString(), "--island=earth").ok();
+    eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+    return zone;
   }
 
   @Test
@@ -48,14 +62,7 @@ class ConfigEditsIT {
   void editsOfWhatTheIslandWasFormedFromRaiseAnAlarmUntilItAgrees(@TempDir Path folder)
       throws Exception {
     try (Drill drill = Drill.up("config-founding", 1, 1)) {
-      Path zone =
-          Files.writeString(
-              folder.resolve("new.zone"),
-              "$ORIGIN new.earth.\n@ 60 SOA ns.earth. a.earth. 1 60 60 60 60\n@ 60 NS ns.earth.\n");
-      edit(drill, "(?m)^zones = \\[", "zones = ['" + zone + "', ");
-      drill.awaitAlarm(NODE, "zones (" + zone + ")");
-      drill.lab().command("zone", "add", zone.toString(), "--island=earth").ok();
-      eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+      Path zone = addZoneToConfigAndIsland(drill, folder);
 
       edit(drill, "'" + zone + "', ", "");
       edit(drill, "\\[members]\n", "[members]\nearth-2 = '127.0.0.2:7053'\n");
@@ -82,6 +89,53 @@ class ConfigEditsIT {
       drill.awaitAlarm(NODE, "federation (contacts from");
       Files.writeString(federation, drill.lab().command("party", "export", "--island=earth").ok());
       eventually(() -> assertThat(drill.alarms(NODE)).isEqualTo("[]"));
+    }
+  }
+
+  @Test
+  @KnownBug("zones-path-deleted")
+  void aPathThatIsTakenOutOfZonesRaisesAnAlarmThoughItsFileIsDeleted(@TempDir Path folder)
+      throws Exception {
+    try (Drill drill = Drill.alone("config-deleted", 1)) {
+      Path zone = addZoneToConfigAndIsland(drill, folder);
+      Path settled = drill.data(NODE).resolve("settings.json");
+      eventually(() -> assertThat(settled).content().contains(zone.toString()));
+
+      Files.delete(zone);
+      edit(drill, "'" + zone + "', ", "");
+      // The alarm also stands while the path is being read, so wait until the edit is settled.
+      for (int i = 0; i < 100 && Files.readString(settled).contains(zone.toString()); i++) {
+        Thread.sleep(100);
+      }
+
+      assertThat(drill.outcome(NODE, "new.earth.")).isEqualTo("nodata");
+      assertThat(drill.alarms(NODE)).as("zones-path-deleted").contains("zones (" + zone + ")");
+    }
+  }
+
+  @Test
+  @KnownBug("plan-file-edit-unseen")
+  void anEditOfAnIonFileAloneRaisesAnAlarm(@TempDir Path folder) throws Exception {
+    try (Drill drill = Drill.up("config-ion", 1, 1)) {
+      String pass = "a contact +0 +600 1 2 %d\na range +0 +600 1 2 1\n";
+      Path ion = Files.writeString(folder.resolve("passes.ionrc"), pass.formatted(1000));
+      Path federation = NodeConfig.read(drill.config(NODE)).sources().get(1);
+      String plan =
+          Files.readString(federation).replaceAll("(?m)^every_s = .*", "")
+              + "\n[[plans]]\nfile = '%s'\nstart = 2090-01-01T00:00:00Z\n".formatted(ion);
+      Files.writeString(federation, plan);
+      drill.awaitAlarm(NODE, "federation (contacts from");
+      drill.lab().command("plan", "replace", federation.toString(), "--island=earth").ok();
+      eventually(() -> assertThat(drill.alarms(NODE)).doesNotContain("config-ignored"));
+
+      Files.writeString(ion, pass.formatted(2000));
+      Thread.sleep(ConfigWatch.PAUSE.multipliedBy(5));
+      String alarms = drill.alarms(NODE);
+
+      // The edit counts once the federation file is read again.
+      Files.writeString(federation, plan);
+      drill.awaitAlarm(NODE, "federation (contacts from");
+      assertThat(alarms).as("plan-file-edit-unseen").contains("federation (contacts from");
     }
   }
 

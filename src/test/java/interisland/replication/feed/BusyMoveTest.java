@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -104,6 +105,46 @@ class BusyMoveTest {
     sea.run(10_000);
     assertThat(mars.zone(FARM).names()).containsAll(HELD.subList(990, 1000));
     assertThat(mars.zone(FARM).soa()).isEqualTo(earth.zone(FARM).soa());
+  }
+
+  @Test
+  void aChangeThatCrossesTheMoveRaisesNoAlarm() {
+    preloadFor(45_000);
+    assertThat(mars.zone(FARM).size()).isEqualTo(HELD.size());
+
+    moveWhileAChangeCrosses();
+
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("foreign-zone-after-move")
+  void norDoesOneThatOvertakesTheFirstAnswers() {
+    preloadFor(25_000);
+    assertThat(mars.zone(FARM).size()).isZero();
+
+    moveWhileAChangeCrosses();
+
+    assertThat(mars.alarms()).as("foreign-zone-after-move").isEmpty();
+  }
+
+  /** The requests take 20 s, and so do the late replies. */
+  private void preloadFor(long ms) {
+    sea.network.bulkDelayMs = 20_000;
+    earth.addPartials();
+    luna.addPartials();
+    earth.add(FARM, HELD.size());
+    mars.replica.entry(
+        () -> HELD.forEach(name -> partials.want(name, Type.A, false, Turn.ORDERED)));
+    sea.run(ms);
+  }
+
+  private void moveWhileAChangeCrosses() {
+    sea.network.delayMs = 2000;
+    change(HELD);
+    sea.run(1000);
+    sea.replan(sea.giving(FARM, "luna"));
+    sea.run(10_000);
   }
 
   @Test

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -51,9 +52,19 @@ class HandoverTest {
 
   @Test
   void aHubThatHasGivenUpAZoneDoesNotMakeAReturningIslandSkip() {
+    assertThat(copiedAfterAReturnToTheHub(4)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("return-to-an-older-hub")
+  void aReturningIslandSkipsNothingThoughHubAndOriginAreOfFormat3() {
+    assertThat(copiedAfterAReturnToTheHub(3)).as("return-to-an-older-hub").isEmpty();
+  }
+
+  private static List<Name> copiedAfterAReturnToTheHub(int format) {
     Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
-    Island earth = sea.found("earth");
-    Island hub = sea.found("hub");
+    Island earth = sea.found("earth", format);
+    Island hub = sea.found("hub", format);
     Island ceres = sea.found("ceres", "earth.");
     sea.awaitEqual("earth", earth, hub, ceres);
     sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
@@ -69,7 +80,7 @@ class HandoverTest {
     sea.network.open = (from, _) -> from.equals("ceres");
     sea.run(10_000);
 
-    assertSkipsNothing(sea, earth, ceres);
+    return copiedOnceLinksOpen(sea, earth, ceres);
   }
 
   @Test
@@ -307,6 +318,10 @@ class HandoverTest {
   }
 
   private static void assertSkipsNothing(Archipelago sea, Island earth, Island island) {
+    assertThat(copiedOnceLinksOpen(sea, earth, island)).isEmpty();
+  }
+
+  private static List<Name> copiedOnceLinksOpen(Archipelago sea, Island earth, Island island) {
     List<Name> copied = new ArrayList<>();
     island.ledger.listen(
         new Ledger.Listener() {
@@ -320,7 +335,7 @@ class HandoverTest {
         });
     sea.network.open = (_, _) -> true;
     sea.awaitEqual("earth", earth, island);
-    assertThat(copied).isEmpty();
+    return copied;
   }
 
   private static Federation without(String party, Federation federation) {
