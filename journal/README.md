@@ -521,6 +521,13 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `foreign-zone-after-move` | open | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | open | [notes](bugs/zone-number-given-out-twice.md) |
 | `hubs-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `return-to-an-older-hub` | open | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
+| `slow-clocks-set-too-far` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
+| `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
+| `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
+| `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
+| `plan-file-edit-unseen` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
