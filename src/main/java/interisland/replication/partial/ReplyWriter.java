@@ -169,7 +169,8 @@ final class ReplyWriter {
         State state = subscriptions.watches.get(subscription);
         if (subscriber.isSweeping(request.apex())) {
           subscriber.heldUp.add(request);
-        } else if (state != null) {
+        } else if (state != null && !(state.owed() && replica.format() > 3)) {
+          // An island that is owed an answer holds nothing to forget, and would never ask again.
           end(subscription, state);
         }
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dtn.stream.Transport;
 import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Claim;
@@ -53,6 +54,34 @@ class WaitingNamesTest {
     world.link(true);
     world.settle();
     assertThat(mars.isAnswered(ticket)).isTrue();
+  }
+
+  /** The request to forget is for a verdict of before, and the later question has overtaken it. */
+  @Test
+  void aRequestToForgetDoesNotEndTheWaitForAnAnswer() {
+    Name apex = Name.of("earth.");
+    Name name = Name.of("www.earth.");
+    earth.create("earth.", "www.earth. 60 IN A 10.0.0.1");
+    Zone whole = earth.zone("earth.");
+    earth.replica.entry(() -> earth.zones.installPartial(apex, whole.info(), whole.head()));
+    earth.partials.resolveWith((_, _, _) -> true);
+    String ticket = mars.ask("www.earth");
+    world.settle();
+    NameRequest forget = new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST);
+    byte[] message = NameRequest.startMessage(4, world.clock.now()).raw(forget.toBytes()).toBytes();
+    mars.replica.entry(() -> mars.post.send("earth", Transport.Channel.REQUEST, message));
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    earth.replica.entry(
+        () -> {
+          earth.zones.hold(apex, name, whole.verdict(name));
+          earth.zones.advance(apex, whole.soa(), whole.head());
+          earth.partials.changed(apex, List.of(name));
+        });
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.lookUp("www.earth").status()).isEqualTo(Status.OK);
   }
 
   private void delegateUnderEarthsRoot() {
