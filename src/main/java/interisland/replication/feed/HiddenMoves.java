@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,6 +48,10 @@ record HiddenMoves(Context context, Registry registry) {
     NavigableSet<String> misheard = new TreeSet<>();
 
     List<Gain> gains = new ArrayList<>();
+
+    /** The suffixes that are nobody's, each with the island that had it last. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<Control.Former> vacant = new ArrayList<>();
   }
 
   private State state() {
@@ -65,15 +68,19 @@ record HiddenMoves(Context context, Registry registry) {
     }
     String self = context.island();
     Map<Name, String> owners = new HashMap<>();
+    if (registry.settings.hiddenMoves != null) {
+      state().vacant.forEach(former -> owners.put(former.suffix(), former.island()));
+      state().vacant.clear();
+    }
     before.forEach(claim -> owners.put(claim.suffix(), claim.island()));
     NavigableSet<Name> suffixes = new TreeSet<>(owners.keySet());
     suffixes.addAll(registry.topology().suffixes().keySet());
     for (Name suffix : suffixes) {
       String old = FeedTopology.owner(owners, suffix);
-      if (!Objects.equals(old, registry.topology().owner(suffix))) {
-        registry.vetting.separate(suffix);
-      }
-      if (old != null && !old.equals(self) && isOurs(suffix)) {
+      registry.vetting.separate(suffix);
+      if (old != null && registry.topology().owner(suffix) == null) {
+        state().vacant.add(new Control.Former(suffix, old));
+      } else if (old != null && !old.equals(self) && isOurs(suffix)) {
         state().gains.removeIf(gain -> gain.suffix.equals(suffix));
         state().gains.add(new Gain(suffix, old, context.replica().time()));
         registry.vetting.gained(suffix, suffixes, old);

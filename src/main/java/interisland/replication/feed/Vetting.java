@@ -91,7 +91,7 @@ record Vetting(Context context, Registry registry) {
     doubts().add(new Doubt(suffix, apart, island, NEVER, NEVER));
   }
 
-  /** A suffix has changed hands, so an answer about the one above no longer speaks for it. */
+  /** A suffix may change hands apart from the one above, so it needs an answer of its own. */
   void separate(Name suffix) {
     for (Doubt wide : List.copyOf(doubts())) {
       if (wide.covers(suffix) && !wide.suffix.equals(suffix)) {

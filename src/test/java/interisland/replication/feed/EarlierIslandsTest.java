@@ -68,6 +68,32 @@ class EarlierIslandsTest {
   }
 
   @Test
+  void itIsNarrowedBeforeItsFirstIslandIsHeard() {
+    Island luna = sea.found("luna");
+    sea.found("io");
+    hideAndCutOffEarth();
+    // Earth never hears that the wide suffix was Luna's.
+    luna.order(new DirectoryCommand.Replace(sea.giving(SUFFIX, "luna")));
+    sea.run(70_000);
+    sea.federation = sea.giving(VAULT, "luna");
+    move(OPEN, "luna");
+    requireVetted(luna);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earth.", SUFFIX})
+  void itIsNobodysInBetween(String given) {
+    Island luna = sea.found("luna");
+    sea.found("io");
+    hideAndCutOffEarth();
+    move("earth.", "nobody");
+    move("other.luna.", "io");
+    luna.restart();
+    move(given, "luna");
+    requireVetted(luna);
+  }
+
+  @Test
   void islandsThatNameEachOtherAreAskedOnlyOnce() {
     sea.found("luna");
     Island io = sea.found("io");
