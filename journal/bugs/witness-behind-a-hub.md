@@ -1,11 +1,18 @@
 # A restored origin never hears a witness that is behind a hub
 
-Found by the simulation, seeds 602563 and 603029 at commit 00babdba. It is open.
+Found by the simulation, seeds 602563 and 603029 at commit 00babdba.
 
 **How it shows.** A restored island sends none of its zones, and keeps the alarm `hiding-unknown`, though every link works. `interisland dismiss` ends that.
 
 **Cause.** The island waits until one of the backup's subscribers opens a session with it, or any island that knew its earlier epoch. The subscribers now follow it through a hub, and open their sessions there. The hub has never had its feed, or has lost it in a restore of its own, so its opening proves nothing.
 
-**Test.** `KnownBugsTest.aRestoredOriginHearsAWitnessThatIsBehindANewHub`, in `simulation`.
+**Fix.** From format 4 the origin asks each witness itself, and again if that one is restored. A witness that follows the feed returns its note, and then an answer with the epoch of the question, so that no earlier answer counts.
+The answer ends the wait for that witness only.
 
-**To try.** Have the origin ask each witness for its note, whatever way the feed takes. That needs a new message, and an answer that a replay cannot forge. It has not been tried.
+A note that the origin writes after the restore could reach the witness through the hub before the question, and replace the one that is sought. So a note now names its epoch, and a witness behind a hub returns the note that one of another epoch replaces.
+
+**Test.** `WitnessBehindHubTest`, in `simulation`. It does not force the new note to come first.
+
+**Cost.** Two new messages, `recall` and `recalled`, and a longer note. A witness below format 4 cannot be asked, so behind a hub it still needs `interisland dismiss`.
+
+**Not taken.** Keeping the new note back during the wait would lose its orders in a second restore.

@@ -12,7 +12,6 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
@@ -196,39 +195,6 @@ class KnownBugsTest {
 
     assertThat(world.runUntil(node::serves, 10_000)).isTrue();
     assertThat(served).as("fast-clock-delays-start").isTrue();
-  }
-
-  /** The backup names Ceres as a subscriber, which now follows Earth only through the hub. */
-  @Test
-  @KnownBug("witness-behind-a-hub")
-  void aRestoredOriginHearsAWitnessThatIsBehindANewHub() {
-    Blueprint chain =
-        linked(island("earth", 1), island("hub", 1))
-            .island(island("ceres", 1, "earth."))
-            .link("hub", "ceres", Hours.ALWAYS, 2_000_000, 100, Noise.NONE)
-            .link("earth", "ceres", Hours.ALWAYS, 2_000_000, 100, Noise.NONE);
-    world = new World(chain, 1).start();
-    world.run(10_000);
-    Path backup = backUp();
-    machine("earth").kill();
-    List<Contact> indirect =
-        world.federation().contacts().stream()
-            .filter(contact -> contact.from().equals("hub") || contact.to().equals("hub"))
-            .toList();
-    world.space.cutOff("earth", true);
-    restore(backup);
-    for (String island : List.of("earth", "hub", "ceres")) {
-      order(
-          island,
-          new DirectoryCommand.Replace(new Federation(world.federation().parties(), indirect)));
-    }
-    world.run(10_000);
-    world.space.cutOff("earth", false);
-    world.run(600_000);
-
-    assertThat(machine("earth").alarms().active())
-        .as("witness-behind-a-hub")
-        .noneMatch(alarm -> alarm.kind().equals("hiding-unknown"));
   }
 
   private Path backUp() {

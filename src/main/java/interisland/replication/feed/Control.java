@@ -37,6 +37,8 @@ record Control(String origin, long session, Body body, Evidence evidence) {
   private static final int WITHDRAWN = 17;
   private static final int COMPARE = 18;
   private static final int DIVERGED = 19;
+  private static final int RECALL = 20;
+  private static final int RECALLED = 21;
 
   Control(String origin, long session, Body body) {
     this(origin, session, body, Evidence.NONE);
@@ -48,7 +50,7 @@ record Control(String origin, long session, Body body, Evidence evidence) {
     default int format() {
       return switch (this) {
         case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _, Gained _, Ceded _ -> 4;
-        case Forgotten _, Withdrawn _ -> 4;
+        case Forgotten _, Withdrawn _, Recall _, Recalled _ -> 4;
         case Compare _, Diverged _ -> 4;
         case Carried _ -> 3;
         default -> 1;
@@ -105,8 +107,16 @@ record Control(String origin, long session, Body body, Evidence evidence) {
 
   /**
    * An origin's {@link HidingNote}: from the upstream to keep, or on its way back to the origin.
+   *
+   * @param epoch the origin's, when it wrote the note
    */
-  record Note(long time, byte[] sealed) implements Body {}
+  record Note(long epoch, long time, byte[] sealed) implements Body {}
+
+  /** From an origin that a restore has put in this epoch, in no session: asks for its note. */
+  record Recall(long epoch) implements Body {}
+
+  /** To that origin, in no session: the sender follows its feed, and has returned any note. */
+  record Recalled(long epoch) implements Body {}
 
   /** From a zone's old origin to its new one, in no session: these zones were hidden. */
   record Hidden(List<ZonePattern> apexes) implements Body {}
@@ -232,7 +242,10 @@ record Control(String origin, long session, Body body, Evidence evidence) {
       case Unknown _ -> table.u8(UNKNOWN);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
-      case Note note -> table.u8(NOTE).varint(note.time()).sized(note.sealed());
+      case Note note ->
+          table.u8(NOTE).varint(note.epoch()).varint(note.time()).sized(note.sealed());
+      case Recall recall -> table.u8(RECALL).varint(recall.epoch());
+      case Recalled recalled -> table.u8(RECALLED).varint(recalled.epoch());
       case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
       case Gained gained -> write(table.u8(GAINED), gained.suffixes());
       case Ceded ceded -> {
@@ -297,7 +310,9 @@ record Control(String origin, long session, Body body, Evidence evidence) {
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
-      case NOTE -> new Note(in.varint(), in.sized());
+      case NOTE -> new Note(in.varint(), in.varint(), in.sized());
+      case RECALL -> new Recall(in.varint());
+      case RECALLED -> new Recalled(in.varint());
       case HIDDEN -> new Hidden(patterns(in));
       case GAINED -> new Gained(patterns(in));
       case CEDED ->

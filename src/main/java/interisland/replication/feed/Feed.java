@@ -166,6 +166,10 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> witnesses = new TreeSet<>();
 
+    /** Those of them that have been asked for it. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<String> witnessesAsked = new TreeSet<>();
+
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;

@@ -109,7 +109,10 @@ final class Hiding {
           Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
     state.note =
-        new Control.Note(time, new HidingNote(time, settings.hidden, published).seal(secret.get()));
+        new Control.Note(
+            context.replica().epoch(),
+            time,
+            new HidingNote(time, settings.hidden, published).seal(secret.get()));
   }
 
   /**
@@ -134,7 +137,7 @@ final class Hiding {
     // Those that hold that note take only a later one, whatever our clock says.
     Feed.State state = registry.get().own().state;
     if (state.note == null || state.note.time() < note.time()) {
-      state.note = new Control.Note(note.time(), sealed);
+      state.note = new Control.Note(context.replica().epoch(), note.time(), sealed);
       note(before);
     } else if (!known.equals(settings.published)) {
       note(before);
@@ -205,6 +208,7 @@ final class Hiding {
   /** At a restore. The backup may be older than an order to hide, of which these islands know. */
   static void doubt(Feed own) {
     own.state.witnesses.addAll(own.subscribers.keySet());
+    own.state.witnessesAsked.clear();
     own.state.inDoubt = !own.state.witnesses.isEmpty();
   }
 
@@ -216,20 +220,60 @@ final class Hiding {
     }
   }
 
-  /** Ends the doubt if no witness is awaited any more, and says whether it has. */
+  /** Answers a restored origin, at which we open no session if we follow it through a hub. */
+  void testify(String origin, Control.Recall recall) {
+    Feed feed = registry.get().find(origin);
+    if (feed != null && !feed.own) {
+      giveBack(feed);
+      context.send(origin, new Control(origin, 0, new Control.Recalled(recall.epoch())));
+    }
+  }
+
+  /** An answer to an earlier restore says nothing of what was hidden since. */
+  void testified(String island, Control.Recalled answer) {
+    if (answer.epoch() == context.replica().epoch()) {
+      registry.get().own().state.witnesses.remove(island);
+    }
+  }
+
+  private void giveBack(Feed feed) {
+    if (feed.state.note != null) {
+      context.send(feed.origin, new Control(feed.origin, 0, feed.state.note));
+    }
+  }
+
+  /** Asks the witnesses, ends the doubt if none is awaited any more, and says whether it has. */
   boolean endDoubt() {
     Feed.State state = registry.get().own().state;
     if (!state.inDoubt) {
       return false;
     }
     state.witnesses.removeIf(island -> !registry.get().topology().isIsland(island));
+    state.witnessesAsked.retainAll(state.witnesses);
+    for (String island : state.witnesses) {
+      if (context.replica().format() > 3
+          && context.post().format(island) > 3
+          && state.witnessesAsked.add(island)) {
+        Control.Body question = new Control.Recall(context.replica().epoch());
+        context.send(island, new Control(context.island(), 0, question));
+      }
+    }
     state.inDoubt = !state.witnesses.isEmpty();
     return !state.inDoubt;
   }
 
-  /** Keeps an origin's note that the upstream has sent. */
-  static void hold(Feed feed, Control.Note note) {
-    if (feed.state.note == null || note.time() > feed.state.note.time()) {
+  /**
+   * Keeps an origin's note that the upstream has sent. Through a hub, a restored origin's new note
+   * can overtake its question, so the one from before goes back first.
+   */
+  void hold(Feed feed, Control.Note note) {
+    Control.Note held = feed.state.note;
+    if (held == null || note.time() > held.time()) {
+      if (held != null
+          && held.epoch() != note.epoch()
+          && !feed.origin.equals(feed.state.upstream)) {
+        giveBack(feed);
+      }
       feed.state.note = note;
     }
   }
@@ -242,7 +286,7 @@ final class Hiding {
     }
     if (feed.state.owesNote && context.post().format(feed.origin) > 3) {
       feed.state.owesNote = false;
-      context.send(feed.origin, new Control(feed.origin, 0, note));
+      giveBack(feed);
     }
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       FeedSubscriber.State state = subscriber.state;

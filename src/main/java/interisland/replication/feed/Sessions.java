@@ -181,9 +181,11 @@ final class Sessions implements Transport.Reader {
       case Control.Note note -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
-          Hiding.hold(feed, note);
+          hiding.hold(feed, note);
         }
       }
+      case Control.Recall recall -> hiding.testify(from, recall);
+      case Control.Recalled answer -> hiding.testified(from, answer);
       case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
       case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained.suffixes());
       case Control.Ceded ceded -> hiding.ceded(from, ceded);
@@ -212,6 +214,7 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
+      feed.state.witnessesAsked.remove(island);
       feed.state.owesNote |= island.equals(feed.origin) && feed.state.note != null;
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
