@@ -3,17 +3,19 @@ package interisland.node.admin;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.Store;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.FiledVersions;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.UndoneUpdates;
 import interisland.serve.http.Call;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
-import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -89,17 +91,30 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
   }
 
   private Optional<String> heirWithoutLastVersion(Name apex) {
-    Zones zones = orders.replica().zones().snapshot();
-    Zone zone = zones.get(apex);
+    Zone zone = orders.replica().zones().snapshot().get(apex);
     if (orders.replica().knownFormat() < 4
         || zone == null
         || !isOwn(zone)
         || filed.isInAFile(zone)) {
       return Optional.empty();
     }
-    return Optional.ofNullable(zones.claim(apex))
+    return heir(zone);
+  }
+
+  private Optional<String> heir(Zone zone) {
+    return Optional.ofNullable(orders.replica().zones().snapshot().claim(zone.apex()))
         .map(Claim::island)
         .filter(island -> !island.equals(zone.info().origin()));
+  }
+
+  /** Whether a restore holds back this zone, and it has moved, so its last version is wanted. */
+  boolean isRestoredInAMove(Zone zone) {
+    return orders.read(
+        () -> {
+          Store store = orders.replica().store();
+          return LapsedZones.has(store, zone.apex())
+              || (SignerWaits.has(store, zone.apex()) && heir(zone).isPresent());
+        });
   }
 
   /**

@@ -309,7 +309,9 @@ public final class ZoneRoutes implements RouteGroup {
     if (zone == null || !zone.whole()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
     }
-    if (zone.info().withheld() && !orders.read(() -> island.feeds().isWithdrawn(zone))) {
+    if (zone.info().withheld()
+        && !orders.read(() -> island.feeds().isWithdrawn(zone))
+        && !guard.isRestoredInAMove(zone)) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           "the zone " + apex + " is withheld here; `interisland status` says why");

@@ -3,6 +3,7 @@ package interisland.origin.zones;
 import interisland.base.codec.Cbor;
 import interisland.cluster.state.Replica;
 import interisland.dns.Name;
+import interisland.origin.serial.RestoredSerials;
 import interisland.origin.zones.OwnZoneCommand.Filed;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -96,15 +97,18 @@ public final class FiledVersions {
     }
   }
 
-  /** With no row, every transaction of the zone counts as an update. */
+  /**
+   * With no row, the zone came with the island, and every transaction of it counts as an update. A
+   * restore may have folded some into its first version.
+   */
   private Row row(Zone zone) {
     long epoch = zone.head().epoch();
     byte[] stored = replica.store().get(key(zone.apex()));
-    Row row =
-        stored == null
-            ? new Row(epoch, 0, NONE, new Loads(0, List.of()))
-            : Cbor.decode(stored, Row.class);
-    return row.epoch == epoch ? row : new Row(epoch, NONE, NONE, null);
+    if (stored == null && RestoredSerials.of(replica, zone.apex()).backup() == null) {
+      return new Row(epoch, 0, NONE, new Loads(0, List.of()));
+    }
+    Row row = stored == null ? null : Cbor.decode(stored, Row.class);
+    return row != null && row.epoch == epoch ? row : new Row(epoch, NONE, NONE, null);
   }
 
   private void put(Name apex, Row row) {

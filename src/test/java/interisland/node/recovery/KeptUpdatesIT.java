@@ -59,11 +59,7 @@ class KeptUpdatesIT {
       RunningLab lab = drill.lab();
       lab.command("zone", "add", farm(drill, 1)).ok();
       drill.add("earth-1", LAPTOP);
-      Path backup = drill.file("earth.backup");
-      lab.command("backup", backup).ok();
-      drill.kill("earth-1");
-      Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
-      lab.restart("earth-1");
+      restore(drill);
 
       assertThat(lab.command("zone", "load", farm(drill, 2_000_000_000, BARN)).err())
           .contains("no longer goes back to its last load");
@@ -99,6 +95,51 @@ class KeptUpdatesIT {
       lab.command("zone", "remove", "farm.earth.", "--island=earth").ok();
       lab.command("zone", "remove", "library.earth.", "--force", "--island=earth").ok();
     }
+  }
+
+  @Test
+  void aRestoreInAMoveLeavesTheExportToBeMadeAndTheUpdatesGuarded() throws Exception {
+    try (Drill drill = Drill.up("restore-in-move", 1, 1)) {
+      RunningLab lab = drill.lab();
+      drill.add("earth-1", "new.library.earth.");
+      String entry =
+          lab.command("party", "export", "tharsis", "--island=earth")
+              .ok()
+              .replace("[\"tharsis.\"]", "[\"tharsis.\", \"library.earth.\"]");
+      Path moved = Files.writeString(drill.file("party.toml"), entry);
+      lab.command("party", "add", moved, "--island=earth").ok();
+      restore(drill);
+
+      assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
+          .contains("has moved to tharsis", "since it was last exported");
+      assertThat(lab.command("zone", "export", "library.earth.", "--island=earth").ok())
+          .contains("new.library.earth.");
+      lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
+    }
+  }
+
+  @Test
+  void aZoneThatCameWithTheIslandIsGuardedFromALoadAfterARestore() throws Exception {
+    try (Drill drill = Drill.alone("formed-then-restored", 1)) {
+      RunningLab lab = drill.lab();
+      String file =
+          "$ORIGIN earth.\n$TTL 60\n@ SOA ns ops 2140000000 600 60 3600 60\n@ NS ns.test.\n";
+      drill.add("earth-1", "laptop.earth.");
+      restore(drill);
+
+      Path edited = Files.writeString(drill.file("edited"), file);
+      assertThat(lab.command("zone", "load", edited).err())
+          .contains("no longer goes back to its last load");
+      assertThat(drill.outcome("earth-1", "laptop.earth.")).isEqualTo("ok");
+    }
+  }
+
+  private static void restore(Drill drill) throws Exception {
+    Path backup = drill.file("earth.backup");
+    drill.lab().command("backup", backup, "--island=earth").ok();
+    drill.kill("earth-1");
+    Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+    drill.lab().restart("earth-1");
   }
 
   private static Path farm(Drill drill, int serial, String... records) throws IOException {
