@@ -24,6 +24,8 @@ A disk that is short of room has no twins, so one bad bit still cost everything 
 
 **Cost.** On an island of one or two, each new file of a checkpoint is read once more, and so is each file in the regular check. The parity takes at most 64 KiB and a thousandth of each file.
 
+The manifest itself was left out, which was [a bug of its own](bad_manifest_loses_lone_gateway.md).
+
 **What has no fix.** A file that is lost whole, or damaged in two blocks of one column, on a disk with no room for twins. More parity would mend more, but only a copy of the same size mends the loss of a whole file, and there is no room for that. `soItDoesIfTheWholeFileIsLost` is expected to fail. `salvage` does not use parity, so start the gateway once first.
 
 ## What the independent checks tried

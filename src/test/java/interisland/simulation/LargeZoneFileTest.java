@@ -86,6 +86,27 @@ class LargeZoneFileTest {
     assertThat(world.runUntil(node::serves, 20_000)).as("K5").isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoneGatewayWithNoRoomMendsItsManifestEachTime(boolean lost) throws IOException {
+    Machine node = stoppedWithNoRoom();
+    for (int round = 0; round < 2; round++) {
+      Path manifest = newestCheckpoint(node).resolve("manifest");
+      if (lost) {
+        Folders.delete(manifest);
+      } else {
+        damage(manifest);
+      }
+
+      node.start();
+      assertThat(world.runUntil(node::serves, 20_000)).isTrue();
+      var zone = world.await(node.gateway().fence().read()).zones().get(EARTH);
+      assertThat(zone.at(Name.of("saved.earth."))).hasSize(1);
+      assertThat(zone.size()).isEqualTo(NAMES + 2);
+      node.kill();
+    }
+  }
+
   private Machine stoppedWithNoRoom() {
     start(1);
     Machine node = site.machines().getFirst();
@@ -179,15 +200,22 @@ class LargeZoneFileTest {
     assertThat(world.await(node.gateway().updater().apply(update)).count()).isOne();
   }
 
+  private static Path newestCheckpoint(Machine node) {
+    return Folders.list(node.disk.root().resolve("checkpoints")).getLast();
+  }
+
   private static Path largestZoneFile(Machine node) {
-    return Folders.list(Folders.list(node.disk.root().resolve("checkpoints")).getLast()).stream()
+    return Folders.list(newestCheckpoint(node)).stream()
         .filter(each -> each.getFileName().toString().startsWith("zone-"))
         .max(Comparator.comparingLong(LargeZoneFileTest::size))
         .orElseThrow();
   }
 
   private static void damage(Machine node) throws IOException {
-    Path file = largestZoneFile(node);
+    damage(largestZoneFile(node));
+  }
+
+  private static void damage(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);

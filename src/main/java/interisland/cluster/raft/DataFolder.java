@@ -272,9 +272,14 @@ final class DataFolder {
     try {
       newest = newestCheckpoint();
     } catch (MalformedException | UncheckedIOException _) {
-      return false;
+      List<Path> all = checkpoints();
+      return !all.isEmpty() && twins.mendManifest(all.getLast(), position(all.getLast()));
     }
     return twins.mend(newest);
+  }
+
+  private static long position(Path checkpoint) {
+    return Long.parseLong(String.valueOf(checkpoint.getFileName()));
   }
 
   /**
@@ -288,7 +293,7 @@ final class DataFolder {
     }
     Checkpoint spare = Checkpoint.read(all.get(all.size() - 2));
     try (LogStore entries = open(spare).log()) {
-      long newest = Long.parseLong(String.valueOf(all.getLast().getFileName()));
+      long newest = position(all.getLast());
       return entries.lastAtOpening() < newest ? Optional.empty() : Optional.of(spare);
     } catch (UnwritableException e) {
       throw e;

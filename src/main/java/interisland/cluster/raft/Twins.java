@@ -44,8 +44,7 @@ final class Twins {
   synchronized void renew(Checkpoint next, @Nullable Checkpoint last) {
     Set<String> needed =
         Stream.concat(Stream.of(next), Stream.ofNullable(last))
-            .flatMap(checkpoint -> checkpoint.manifest().files().stream())
-            .map(Manifest.File::uniqueName)
+            .flatMap(Twins::names)
             .collect(Collectors.toSet());
     parities.keepOnly(next.manifest().mark().canRefill() ? Set.of() : needed);
     complete(
@@ -54,6 +53,12 @@ final class Twins {
         () ->
             Folders.list(folder).stream()
                 .filter(twin -> !needed.contains(String.valueOf(twin.getFileName()))));
+  }
+
+  private static Stream<String> names(Checkpoint checkpoint) {
+    return Stream.concat(
+        checkpoint.manifest().files().stream().map(Manifest.File::uniqueName),
+        Stream.of(Parities.manifestName(checkpoint.position())));
   }
 
   /** Reads the copies of a sound checkpoint, and makes again those that are damaged or missing. */
@@ -87,6 +92,15 @@ final class Twins {
     } catch (UncheckedIOException e) {
       LOG.warn("the checkpoint has no second copy: {}", e.getMessage());
     }
+  }
+
+  /** Writes a manifest that cannot be read again from its copy. Returns whether it could. */
+  synchronized boolean mendManifest(Path checkpoint, long position) {
+    boolean mended = parities.mendManifest(checkpoint, position);
+    if (mended) {
+      LOG.warn("the manifest of {} was damaged, and its copy has taken its place", checkpoint);
+    }
+    return mended;
   }
 
   /** Mends each damaged file that its copy or its parity can. Returns whether there was any. */

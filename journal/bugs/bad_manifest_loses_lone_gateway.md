@@ -1,0 +1,15 @@
+# One bad bit in the manifest loses a lone gateway that is short of disk
+
+Script: `bad_manifest_loses_lone_gateway`. Part of K5. Found by the independent check of the cluster's fixes.
+
+**How it showed.** A lone gateway under `disk-nearly-full` has no spare checkpoint. One bad bit in its checkpoint's `manifest` stopped it for good, and `salvage` refused the folder, though every other file was sound.
+
+**Cause.** Twins and parity cover the files that the manifest lists, but not the manifest.
+
+**Fix.** `Parities` keeps a copy of the manifest, which stays on a full disk. A start that cannot read the manifest writes it again from the copy. It does so only if every file that the copy lists is sound, so a copy that is left from another checkpoint at the same position does not count.
+
+**Test.** `LargeZoneFileTest.aLoneGatewayWithNoRoomMendsItsManifestEachTime`, with a bad bit and with a lost file.
+
+**Cost.** On an island of one or two, each checkpoint writes and syncs one more small file.
+
+**Limits.** `salvage` does not use the copy, as it does not use parity, so start the gateway once first. Damage to the manifest and to another file of the same checkpoint at once needs the spare.
