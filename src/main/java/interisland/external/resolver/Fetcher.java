@@ -208,7 +208,9 @@ final class Fetcher {
               if (closed || now == null) {
                 return CompletableFuture.completedFuture(Agenda.Next.NEVER);
               }
-              Look look = new Look(name, now, zone.zone().verdict(name), beganAt, successesAtStart);
+              boolean extra = failure == null && finding.hasExpiredPart() && isExtra(failures);
+              Look look =
+                  new Look(name, now, zone.zone().verdict(name), beganAt, successesAtStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
@@ -235,7 +237,17 @@ final class Fetcher {
     private final long beganAt;
     private final long successesAtStart;
 
-    Look(Name name, Entry entry, @Nullable Verdict held, long beganAt, long successesAtStart) {
+    /** See {@link Fetcher#isExtra}. */
+    private final boolean extra;
+
+    Look(
+        Name name,
+        Entry entry,
+        @Nullable Verdict held,
+        long beganAt,
+        long successesAtStart,
+        boolean extra) {
+      this.extra = extra;
       this.successesAtStart = successesAtStart;
       this.name = name;
       this.entry = entry;
@@ -302,7 +314,7 @@ final class Fetcher {
     }
 
     CompletableFuture<Agenda.Next> fail(String cause) {
-      if (++failuresInARow >= FAILURES_AN_ALARM) {
+      if (!extra && ++failuresInARow >= FAILURES_AN_ALARM) {
         trouble =
             "%s failed %d times in a row, last for %s: %s. Held names are still served, and age"
                 .formatted(way.resolver(), FAILURES_AN_ALARM, name, cause);
@@ -400,9 +412,21 @@ final class Fetcher {
    * again in every long pause. So the pauses start over each time that they reach the longest.
    */
   private Agenda.Next retryExpired(int failures) {
-    int pauses = 1 + Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, way.minTtlS() - 1L));
-    long pauseMs = Agenda.FIRST_RETRY_MS << (failures % pauses);
+    long pauseMs = Agenda.FIRST_RETRY_MS << (failures % pauses());
     return new Agenda.Next(Math.min(pauseMs, retry().delayMs()), true);
+  }
+
+  /** How many pauses lead from the shortest to the longest. */
+  private int pauses() {
+    return 1 + Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, way.minTtlS() - 1L));
+  }
+
+  /**
+   * Whether a look came early because its pauses had started over. Such looks come in bursts that
+   * no other name's success can interrupt, so they do not count towards the alarm.
+   */
+  private boolean isExtra(int failures) {
+    return failures > pauses() && failures % pauses() != 0;
   }
 
   private OutsideCommand led(OutsideCommand command) {

@@ -574,6 +574,28 @@ class OutsideTest {
   }
 
   @Test
+  void oneNameThatStaysExpiredRaisesNoAlarmAfterItsFirstBackOff() {
+    fetch(mars, "www.earth.", "slow.earth.");
+    Set<String> expired = new HashSet<>(Set.of("www.earth."));
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (expired.contains(request.getQuestion().getName().toString())) {
+            var option = new ExtendedErrorCodeOption(ExtendedErrorCodeOption.STALE_ANSWER);
+            reply.addRecord(new OPTRecord(1232, 0, 0, 0, option), Section.ADDITIONAL);
+          }
+          return List.of(reply);
+        };
+    world.scheduler.runFor(600_000);
+    assertThat(world.scheduler.runUntil(() -> alarms().contains("resolver-failing"), BOUND_MS))
+        .isFalse();
+
+    expired.add("slow.earth.");
+    world.scheduler.runFor(300_000);
+    assertThat(alarms()).contains("resolver-failing");
+  }
+
+  @Test
   void anAliasExistsThoughItsTargetDoesNot() {
     publish("alias.earth. 5 IN CNAME gone.earth.");
     fetch(mars, "alias.earth.");
