@@ -26,7 +26,7 @@ The list of known bugs of 0.3.0 sorted 32 rows as perhaps having no fix. This pa
 | K146 | RFC 1982 orders serials only within half the circle, and a followed zone must keep its primary's. |
 | K150 | A stub resolver gives a program addresses or an error, and a transfer has no field for an age. |
 | K34, K151 | The host's resolver chooses the next search domain and the timeout. No reply to a miss stops a search list and is also true. |
-| K117 | NSD refuses the IXFR itself. Ten tries of a NOTIFY are what is promised. |
+| K117 | Ten tries of a NOTIFY are what is promised. The row's other half, NSD at the wrap of serials, [had a fix](bugs/nsd_stays_behind_after_serial_wraps.md). |
 | K15, K33, and K68 and K108 with 0.2 | The missing history or message would have to come from a released program. Upgrading that origin is the fix. |
 
 ## What was asked for

@@ -9,37 +9,71 @@ import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
- * The secondaries that this node has sent a whole zone in place of an IXFR. After a leap that may
- * have been short, a serial is taken for one of the present history only from those. A secondary
- * that is forgotten takes the whole zone again. The state loop owns it.
+ * What this node has sent to secondaries in answer to an IXFR. After a leap that may have been
+ * short, a serial is taken for one of the present history only from those that were sent a whole
+ * zone. A secondary that is forgotten takes the whole zone again. The state loop owns it.
  */
 final class ServedClients {
   private static final int MOST = 100_000;
+  private static final int TRIES_ACROSS_THE_WRAP = 2;
 
   private record Client(Name apex, InetAddress address, Optional<String> key) {}
 
   private final SequencedMap<Client, Integer> sent = new LinkedHashMap<>(16, 0.75f, true);
+
+  private record Start(Client client, int serial) {}
+
+  /** How often the steps across the wrap of serials were sent to their end. */
+  private final SequencedMap<Start, Integer> crossings = new LinkedHashMap<>(16, 0.75f, true);
 
   /**
    * Whether the client has moved on since it was sent the whole zone. If not, it is taken to be
    * sent that now. A transfer that fails leaves it at an older serial, so it is sent another.
    */
   boolean vouchFor(KeyedRequest request, int theirs, int ours) {
-    Client client =
-        new Client(
-            request.apex(),
-            request.replies().client(),
-            Optional.ofNullable(request.signer()).flatMap(Signer::grant).map(Grant::holder));
+    Client client = client(request);
     Integer whole = sent.get(client);
     if (whole != null && Serials.isAtLeast(theirs, whole)) {
       return true;
     }
     if (Serials.isNewer(ours, theirs)) {
       sent.put(client, ours);
-      if (sent.size() > MOST) {
-        sent.pollFirstEntry();
-      }
+      trim(sent);
     }
     return false;
+  }
+
+  /** Notes that a client was sent every step from its serial to ours. */
+  void sentSteps(KeyedRequest request, int theirs, int ours) {
+    if (Integer.compareUnsigned(ours, theirs) < 0) {
+      crossings.merge(new Start(client(request), theirs), 1, Integer::sum);
+      trim(crossings);
+    }
+  }
+
+  /**
+   * Whether the client keeps asking for steps across the wrap that it was sent, as NSD does, which
+   * rejects them. If so, it is taken to be sent the whole zone now, and the count starts over.
+   */
+  boolean isStuckAtTheWrap(KeyedRequest request, int theirs) {
+    Start start = new Start(client(request), theirs);
+    boolean stuck = crossings.getOrDefault(start, 0) >= TRIES_ACROSS_THE_WRAP;
+    if (stuck) {
+      crossings.remove(start);
+    }
+    return stuck;
+  }
+
+  private static Client client(KeyedRequest request) {
+    return new Client(
+        request.apex(),
+        request.replies().client(),
+        Optional.ofNullable(request.signer()).flatMap(Signer::grant).map(Grant::holder));
+  }
+
+  private static void trim(SequencedMap<?, ?> map) {
+    if (map.size() > MOST) {
+      map.pollFirstEntry();
+    }
   }
 }

@@ -106,7 +106,8 @@ public final class Transfers {
   private CompletableFuture<?> catchUp(
       KeyedRequest request, Zone zone, int serial, OptionalLong from) {
     if (from.isPresent()) {
-      return send(request, zone, new History(zone, from.getAsLong()));
+      return send(request, zone, new History(zone, from.getAsLong()))
+          .thenRunAsync(() -> clients.sentSteps(request, serial, Serials.of(soa(zone))), stateLoop);
     }
     return Serials.isNewer(serial, Serials.of(soa(zone)))
         ? sendSoa(request, zone)
@@ -172,7 +173,9 @@ public final class Transfers {
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
   private OptionalLong sequenceOf(KeyedRequest request, Zone zone, int serial) {
-    if (!isInHistory(zone) || !isOfThisHistory(request, zone, serial)) {
+    if (!isInHistory(zone)
+        || !isOfThisHistory(request, zone, serial)
+        || clients.isStuckAtTheWrap(request, serial)) {
       return OptionalLong.empty();
     }
     OptionalLong found = ledger.sequenceOf(zone.apex(), serial);

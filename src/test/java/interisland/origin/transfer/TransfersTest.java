@@ -106,6 +106,22 @@ class TransfersTest {
   }
 
   @Test
+  void aSecondaryThatKeepsAskingAcrossTheWrapGetsTheWholeZoneEveryThirdTime() throws IOException {
+    rig.create(-1, List.of());
+    rig.change(0, List.of(), List.of(A));
+    rig.change(1, List.of(A), List.of(B));
+    for (int attempt = 1; attempt <= 6; attempt++) {
+      if (attempt % 3 == 0) {
+        assertThat(rig.transfer(ixfr(-1))).containsExactlyInAnyOrder(soa(1), NS, B, soa(1));
+      } else {
+        assertThat(rig.transfer(ixfr(-1)))
+            .containsExactly(soa(1), soa(-1), soa(0), A, soa(0), A, soa(1), B, soa(1));
+      }
+      assertThat(rig.transfer(ixfr(0))).containsExactly(soa(1), soa(0), A, soa(1), B, soa(1));
+    }
+  }
+
+  @Test
   void ixfrGivesATransactionOfManyPiecesAsOne() throws IOException {
     List<Rr> old = texts("old", 2000);
     List<Rr> fresh = texts("new", 2000);
