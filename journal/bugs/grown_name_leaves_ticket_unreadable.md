@@ -1,13 +1,11 @@
 # An answered ticket cannot be read once its name has grown too large
 
-Script: `grown_name_leaves_ticket_unreadable`. Found by the independent check of the core.
+Open. Script: `checks/known/grown_name_leaves_ticket_unreadable.py`. Found by the independent check of the core.
 
-**How it shows.** A name grows past 512 KiB after its ticket was answered. Every read of the ticket gives 503 and requests the name again, and the inbox is held up.
+**How it shows.** A name grows past 512 KiB after its ticket was answered. While it is that large, every read of the ticket gives 503 and requests the name again, and the inbox is held up.
 
-**Cause.** An origin's refusal reached only pending tickets.
+**Cause.** An origin's refusal reaches only pending tickets.
 
-**Fix.** Each gateway remembers in memory which names were refused when they were asked for again (`Refusals`). From format 4, a read of such a ticket marks it as refused through the log. It keeps its place in the inbox, and shows the records again whenever the name is held. The same holds for a name whose zone was removed or hidden.
+**Failed attempt.** Commit 67c71e59 remembered each refusal in memory, and a read stored it in the ticket. The ticket then stayed `refused` after the name had shrunk. That is [a wrong answer](answered_ticket_stays_refused_after_name_shrinks.md), so the change was undone.
 
-**Test.** `AnsweredTicketsTest.aNameThatGrowsTooLargeIsRefusedAndNotAskedForAgain`.
-
-**Cost.** One log entry at that read. A gateway that has restarted before the read may request the name once more. Reads of a marked ticket no longer request its name.
+**Idea, not tried.** Store nothing, and show `refused` only for a short time after the refusal of a request that a read caused. The ticket would then alternate between 503 and `refused`, and could still read `refused` just after the name had shrunk. To be sure, the origin must say when a refused name can be sent again.

@@ -48,9 +48,6 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Asks again for a name that an answered ticket needs, and that is no longer held. */
   record Refetch(Name name, int type) implements TicketCommand {}
 
-  /** The origins of these answered tickets have refused to send their names again. Format 4. */
-  record Refuse(List<String> ids) implements TicketCommand {}
-
   /**
    * Goes before an operator's drop of names, so that the tickets issued so far do not fetch them
    * again unless they are read. Format 3.

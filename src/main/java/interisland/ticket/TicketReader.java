@@ -10,7 +10,6 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -212,21 +211,7 @@ public final class TicketReader {
   }
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {
-    List<String> refused =
-        page.stream().filter(tickets::awaitsRefusal).map(book().ids::id).toList();
-    if (refused.isEmpty()) {
-      return withZones(page.stream().map(this::slip).toList());
-    }
-    // If the log takes nothing, the other tickets are shown all the same.
-    return replica
-        .propose(new TicketCommand.Refuse(refused))
-        .handleAsync(
-            (_, _) -> page.stream().map(this::current).map(this::slip).toList(), replica.loop())
-        .thenComposeAsync(this::withZones, replica.loop());
-  }
-
-  private Ticket current(Ticket ticket) {
-    return Objects.requireNonNullElse(book().find(book().ids.id(ticket)), ticket);
+    return withZones(page.stream().map(this::slip).toList());
   }
 
   private Slip slip(Ticket ticket) {

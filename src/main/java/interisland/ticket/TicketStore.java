@@ -140,15 +140,6 @@ final class TicketStore {
     answered.add(new ByteWriter().varint(now).varint(number).toBytes());
   }
 
-  /** An answered ticket keeps its place, and reads as refused while its name is not held. */
-  void refuse(Ticket ticket) {
-    Name name = ticket.question().name();
-    store.put(
-        key(ticket.number()),
-        new Ticket(ticket.number(), ticket.stamp(), ticket.application(), name, ticket.seq(), true)
-            .toBytes());
-  }
-
   /** Whether a ticket that was answered before this time is still kept. */
   boolean keepsAnswerBefore(long time) {
     return !answered.isEmpty() && new ByteReader(answered.first()).varint() < time;

@@ -65,7 +65,6 @@ public final class Tickets implements StateModule<TicketCommand> {
   final Repeats repeats;
   final Turnover turnover;
   private final Audit audit;
-  private final Refusals refusals = new Refusals();
   private final Refetcher refetcher;
   private final LeaderTask chore;
   private @Nullable Loaded loaded;
@@ -284,7 +283,6 @@ public final class Tickets implements StateModule<TicketCommand> {
       case TicketCommand.Wake wake ->
           wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
-      case TicketCommand.Refuse refuse -> refuse(refuse.ids());
       case TicketCommand.Unpin _ -> book().unpin();
       case TicketCommand.Expire _ -> expire();
       case TicketCommand.Sweep _ -> sweep();
@@ -442,35 +440,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private void refetch(Name name, int type) {
     Answer answer = partials.lookUp(name, type);
     if (answer.status() == Answer.Status.MISS) {
-      refusals.askedAgain(answer.last());
       partials.want(answer.last(), type, false);
-    }
-  }
-
-  /** Whether an answered ticket has nothing to show, and its origin has refused to send it. */
-  boolean awaitsRefusal(Ticket ticket) {
-    Question question = ticket.question();
-    return replica.format() > 3
-        && refusals.has(question.name())
-        && hasLostItsName(ticket)
-        && !partials.isComing(question.name(), question.type());
-  }
-
-  private boolean hasLostItsName(Ticket ticket) {
-    Answer answer = partials.lookUp(ticket.question().name(), ticket.question().type());
-    return ticket.answered()
-        && !ticket.homeless()
-        && answer.status() == Answer.Status.MISS
-        && !answer.missesTarget();
-  }
-
-  private void refuse(List<String> ids) {
-    for (String id : ids) {
-      Ticket ticket = book().find(id);
-      if (ticket != null && hasLostItsName(ticket)) {
-        book().refuse(ticket);
-        replica.makeView();
-      }
     }
   }
 
@@ -537,7 +507,6 @@ public final class Tickets implements StateModule<TicketCommand> {
     @Override
     public void arrived(Name name, Partials.Arrival arrival) {
       loaded().resolution.wake(name, arrival);
-      refusals.arrived(name, arrival);
       if (arrival == Partials.Arrival.REPLY) {
         refetcher.replied(name);
       }
@@ -548,7 +517,6 @@ public final class Tickets implements StateModule<TicketCommand> {
       if (loaded != null) {
         loaded.resolution.wakeWithin(apex);
         refetcher.zoneReplaced();
-        refusals.zoneChanged(apex);
       }
     }
 

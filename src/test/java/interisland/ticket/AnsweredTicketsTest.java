@@ -67,26 +67,24 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  void aNameThatGrowsTooLargeIsRefusedAndNotAskedForAgain(@TempDir Path folder) {
+  void aNameThatWasTooLargeForAWhileIsNotRefused() {
     String id = mars.ask("a.earth.");
     world.settle();
-    earth.edit(
-        "earth.",
-        IntStream.range(0, 2500)
-            .mapToObj(i -> "+a.earth. 60 IN TXT " + i + "x".repeat(240))
-            .toArray(String[]::new));
-    world.settle();
-    world.settle();
-    long requests = mars.partials.requestsSent();
+    for (String sign : List.of("+", "-")) {
+      earth.edit(
+          "earth.",
+          IntStream.range(0, 2500)
+              .mapToObj(i -> sign + "a.earth. 60 IN TXT " + i + "x".repeat(240))
+              .toArray(String[]::new));
+      world.settle();
+      world.settle();
+    }
 
     var slip = mars.replica.await(mars.counter.ticket(id)).slips().getFirst();
-    assertThat(slip.isAnsweredBy(mars.lookUp("a.earth."))).isTrue();
-    mars.replica.restart(folder);
+    assertThat(slip.homeless()).isFalse();
+    mars.replica.await(mars.counter.expectedAt(slip));
     world.settle();
-    assertThat(mars.replica.await(mars.counter.ticket(id)).slips()).containsExactly(slip);
-    assertThat(slip.homeless()).isTrue();
-    assertThat(slip.seq()).isOne();
-    assertThat(mars.partials.requestsSent()).isEqualTo(requests);
+    assertThat(mars.records("a.earth.")).isNotEmpty();
   }
 
   @Test

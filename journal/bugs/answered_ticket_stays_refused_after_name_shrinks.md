@@ -1,0 +1,13 @@
+# An answered ticket stays refused after its name has shrunk
+
+Script: `answered_ticket_stays_refused_after_name_shrinks`. Found by the independent check of the fixes to held names.
+
+**How it shows.** A name is too large for 15 s after its ticket was answered. From then on the ticket reads `refused`, though the origin would send the name. No release has it.
+
+**Cause.** The fix for [an unreadable ticket](grown_name_leaves_ticket_unreadable.md), 67c71e59, kept a refusal with no time limit, and a later read stored it in the ticket. Nothing asks again for a refused ticket.
+
+**Fix.** That change is undone, with its test and its command `Refuse`.
+
+**Test.** `AnsweredTicketsTest.aNameThatWasTooLargeForAWhileIsNotRefused`.
+
+**Cost.** The earlier bug is open again: the ticket gives 503 while its name is too large.
