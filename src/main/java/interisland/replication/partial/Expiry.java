@@ -29,8 +29,8 @@ record Expiry(Replica replica, Holdings holdings, Function<String, Origin> origi
     if (!isFetched(origin, held)) {
       holdings.remove(held);
     } else if (ordered) {
-      holdings.setStage(holding, Stage.HELD);
-    } else if (holding.stage() != Stage.TOLD) {
+      holdings.setStage(holding, Stage.ORDERED);
+    } else if (holding.stage() != Stage.TOLD && holding.stage() != Stage.ORDERED) {
       holdings.setStage(holding, Stage.IDLE);
     }
   }
@@ -71,6 +71,15 @@ record Expiry(Replica replica, Holdings holdings, Function<String, Origin> origi
       holdings.setStage(holding, Stage.RECALLED);
     }
     holdings.put(held, holding.origin(), now);
+  }
+
+  /** The origin has sent a name that was asked for, so it expires like any newly fetched one. */
+  void fetched(HeldName held) {
+    Holding holding = holdings.get(held);
+    if (holding != null && holding.stage() == Stage.ORDERED) {
+      holdings.setStage(holding, Stage.HELD);
+    }
+    use(held);
   }
 
   /** Counts an answer as a use of its held names. */

@@ -33,7 +33,9 @@ final class Holdings {
     /** That request has left. */
     TOLD,
     /** It has been used since, so no such request may leave. */
-    RECALLED;
+    RECALLED,
+    /** An operator has dropped it, which neither idleness nor a use changes. */
+    ORDERED;
 
     boolean isLeaving() {
       return this == IDLE || this == TOLD;

@@ -481,7 +481,7 @@ final class ReplyReader {
     }
     if (replica.format() > 3 && item.verdict() != null) {
       if (item.asked()) {
-        expiry.use(held);
+        expiry.fetched(held);
       }
       Name target = ReplyWriter.target(item);
       if (target != null) {

@@ -73,6 +73,26 @@ class NamesInUseTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceTheDroppedNameHasFallenIdle(boolean orderHasLeft, @TempDir Path folder) {
+    pass(37);
+    world.network.delayMs = orderHasLeft ? 20_000 : 10;
+    world.link(orderHasLeft);
+    var held = new PartialCommand.HeldName(Name.of("earth"), Name.of("b.earth"));
+    mars.replica.entry(() -> mars.partials.apply(new PartialCommand.Drop(List.of(held))));
+    world.scheduler.runFor(2000);
+    if (!orderHasLeft) {
+      mars.replica.restart(folder);
+    }
+    world.skippedMs += 9 * Holdings.DAY_MS;
+    world.scheduler.runFor(5000);
+    use("b.earth");
+    world.link(true);
+    world.scheduler.runFor(140_000);
+    assertThat(holds("b.earth")).isFalse();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"b.earth.", "between.earth."})
   void aMovedAliasRenewsATargetThatWasHeldAlready(String target) {
     pass(40);
