@@ -2,7 +2,7 @@
 
 Script: `answered_ticket_stays_refused_after_name_shrinks`. Found by the independent check of the fixes to held names.
 
-**How it shows.** A name is too large for 15 s after its ticket was answered. From then on the ticket reads `refused`, though the origin would send the name. No release has it.
+**How it shows.** A name is too large for 15 s after its ticket was answered. From then on the ticket reads `refused`, though the origin would send the name. The same follows a refusal by a resolver that had no room for a while (`answered_ticket_stays_refused_after_no_room`). No release has it.
 
 **Cause.** The fix for [an unreadable ticket](grown_name_leaves_ticket_unreadable.md), 67c71e59, kept a refusal with no time limit, and a later read stored it in the ticket. Nothing asks again for a refused ticket.
 
