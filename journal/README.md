@@ -501,7 +501,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `name_used_in_blackout_is_dropped` | fixed | [notes](bugs/name_used_in_blackout_is_dropped.md) |
 | `use_of_whole_zone_does_not_keep_name` | fixed | [notes](bugs/use_of_whole_zone_does_not_keep_name.md) |
 | `alias_target_expires_before_alias` | fixed | [notes](bugs/alias_target_expires_before_alias.md) |
-| `grown_name_leaves_ticket_unreadable` | fixed | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
+| `grown_name_leaves_ticket_unreadable` | open; a fix was undone | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | `clock_step_refuses_pending_ticket` | fixed | [notes](bugs/clock_step_refuses_pending_ticket.md) |
 | `one_fast_clock_at_start_refuses_tickets` | fixed | [notes](bugs/one_fast_clock_at_start_refuses_tickets.md) |
 | `corrected_clock_freshens_dead_resolver` | fixed | [notes](bugs/corrected_clock_freshens_dead_resolver.md) |
@@ -517,7 +517,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `fast-clock-delays-start` | open | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
-| `witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `witness-behind-a-hub` | fixed, but for witnesses at 0.3 | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | open | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | open | [notes](bugs/zone-number-given-out-twice.md) |
 | `hubs-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
@@ -528,6 +528,17 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
 | `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `plan-file-edit-unseen` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
+| `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
+| `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |
+| `narrowed_suffix_holds_zones_for_good` | fixed | [notes](bugs/narrowed_suffix_holds_zones_for_good.md) |
+| `restore_in_a_move_removes_unexported_zone` | fixed | [notes](bugs/restore_in_a_move_removes_unexported_zone.md) |
+| `bad_manifest_loses_lone_gateway` | fixed | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
+| `one_expired_name_keeps_raising_resolver_failing` | fixed | [notes](bugs/one_expired_name_keeps_raising_resolver_failing.md) |
+| `nsd_stays_behind_after_serial_wraps` | fixed | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
+| `answered_ticket_stays_refused_after_name_shrinks` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
+| `use_takes_back_names_drop` | fixed | [notes](bugs/use_takes_back_names_drop.md) |
+| `answered_ticket_stays_refused_after_no_room` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
+| `undone_move_after_restore_shows_older_serial` | open | [notes](bugs/undone_move_after_restore_shows_older_serial.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -644,7 +655,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K114. A streamed HTTP/2 upload has a bad line. The client sees a reset, and not the error that says how many lines were saved. | fixed: `http2_upload_loses_its_error` |  |
 | K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | fixed | [notes](bugs/k115-ordinary-input.md) |
 | K116. A lone survivor of an island cannot be backed up, and its zones cannot be exported. | a feature or speed, and left |  |
-| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | [no fix is known](limits-without-a-fix.md) |  |
+| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | fixed for NSD; the ten tries are what is promised | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
 | K118. In a federation of 1,000 simulated islands, 271 of 33,933 updates from islands other than Earth arrived later than 1.2 times the plan's earliest time. The cause was not isolated. | a feature or speed, and left |  |
 | K119. Simulation seeds 208854, 314804, 325179 and 417154 fail, and about one seed in 10,000 fails in all. After the last fix only 90 seeds and those of the unit suite were run. | open; about the checks |  |
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |

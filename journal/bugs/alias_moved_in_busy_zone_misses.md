@@ -11,3 +11,5 @@ Script: `alias_moved_in_busy_zone_misses`. Found by the independent check of the
 **Test.** `SweepTest.anAliasThatMovesDuringASweepBringsItsChain`. Its first version passed without the fix, because it fetched the aliases with tickets, whose targets the island asks for by itself. The large reply has no test of its own.
 
 **Cost.** A sweep takes a further step for each link of a new chain.
+
+**An independent check of the fix reports:** "The script passes. With chains, a DNAME and targets in other zones, 0 of 20 aliases missed at a 0.3.0 replica, and 0 of 20 with the origin restarted midway."

@@ -11,3 +11,5 @@ Script: `alias_target_expires_before_alias`. Found by the independent check of t
 **Test.** `NamesInUseTest.aMovedAliasRenewsATargetThatWasHeldAlready`, directly and through a new alias.
 
 **Cost.** One lookup for each alias in a reply. A target can outlast its alias by up to 45 days.
+
+**An independent check of the fix reports:** "The script passes. No variations were run."

@@ -11,3 +11,5 @@ Script: `chosen_serial_gives_followed_zone_wrong_records`. Found by the independ
 **Tests.** `EarlierLifeTest.aFollowedZoneTakesNoChosenSerial`, and `PrimaryBehindTest.aRestoredZoneIsComparedWhole`.
 
 **Cost.** One AXFR for each followed zone after a restore, and it is withheld for that long. The serials between the backup's and the primary's are skipped. A backup below format 4 gets no such comparison until the regular one, which comes once in the staleness bound.
+
+**An independent check of the fix reports:** "The script passes, and a refused restore left the old state serving. A catalog and members whose primary had reused its serials were set right after a restore, or withheld under primary-behind."

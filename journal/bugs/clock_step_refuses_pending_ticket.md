@@ -13,3 +13,5 @@ Script: `clock_step_refuses_pending_ticket`. Found by the independent check of t
 **Test.** `ClockAtWayOutTest.clocksThatAreAheadGiveUpNoName` and `ClockInMoveTest.aStepForwardDoesNotEndTheWaitForAZoneThatWasRemoved`. Both fail without the fix.
 
 **Cost.** Two stored fields in format 4. For a name that began to fail before format 4, each new leader counts from the start, so its tickets may end later. Time for which the whole island was down counts towards neither wait.
+
+**An independent check of the fix reports:** "The script passes, and pending tickets were answered after four power cuts of an island in mid-upgrade. The change to Successions was only read."

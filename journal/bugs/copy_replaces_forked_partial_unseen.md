@@ -18,3 +18,5 @@ An upstream that has another history there says so, and sends nothing more in th
 **Cost.** A copy that is put off is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too. An opening or a widening grows by about 12 bytes for each such replica.
 
 **An independent check reports:** "I had a rover subscribe through a hub after the origin went back, with a fork at the same version, at a later one and with no fork, and then adopted; both forks raised the alarm, the third raised none, and the rover got its copy each time."
+
+**An independent check of the fix reports:** "Through a hub, with 0.3 as hub, as origin or as subscriber, and all on main, a fork raised the alarm and kept the fetched name while another zone flowed. With no fork, through a 0.3 hub, the copy came with no alarm."

@@ -14,3 +14,5 @@ Script: `corrected_slow_clock_keeps_alarm`. Found by the independent check of th
 `ClockTest.slowClocksThatAreSetTooFarForwardAfterAnOutageAreNamed` is expected to fail, as `slow-clocks-set-too-far`.
 
 **What has no fix.** If most clocks start slow by less than the outage, they look right, and the correction gives the same readings as a wrong step after a shorter outage. The alarm then stays for a day, or until `accept-clocks`.
+
+**An independent check of the fix reports:** "The script passes, as do a correction just after the start and one in two steps. A later wrong step still raised the alarm, which cleared when it was undone."

@@ -12,3 +12,5 @@ Found by the independent check of the links' fixes. [The fix for quiet links](qu
 On real processes, through a proxy that dropped 50 datagrams, a miss took 25.5 s before the fix and 10.6 s with it. `idle_link` is current after 93 s.
 
 **Cost.** `quiet_link_cost` is open again in full. [Its notes](quiet_link_cost.md) show why no sender can pass both.
+
+**An independent check of the fix reports:** "Only read. Its argument holds for the miss if bursts of 50 datagrams are ordinary loss, but for the idle link it rests on heartbeats being repaired like updates, which is a choice."

@@ -17,3 +17,5 @@ K100. Found by the independent check of an earlier version.
 **It cleared too soon.** The independent check of the links' fixes once saw the alarm clear while 65% of packets were still lost. It cleared as soon as the backlog was small, whatever the link did.
 `theAlarmStaysWhileMostPacketsAreLost` shows that after about 90 s, on a short and a long hop, and passes now that a calm is needed too. Five minutes alone kept the alarm too long on a link that had been mended.
 A link that loses most packets in bursts, with 128 in a row between them, can still clear it while little waits.
+
+**An independent check of the fix reports:** "Through a proxy, 65% loss raised link-lossy. With loss down to 15% and the backlog drained, it was still raised after 337 s, though every update arrived."

@@ -14,3 +14,5 @@ Adding the leaps that the ending owed was weighed, and would have misjudged very
 **Tests.** `EarlierLifeTest.aSerialOfALaterEpochIsPastAnEndingHoweverTheyCompare` and `aFileFarPastAToldSerialDoesNotLeapRoundTheCircle`.
 
 **Cost.** A few bytes for each told serial and each ending. A zone that was removed before format 4 has no epoch on record, and is judged by its serial alone. So is an ending that a told serial has replaced: otherwise a second neighbour's lower serial of a later epoch would lower it.
+
+**An independent check of the fix reports:** "The script passes: Earth goes from 2300000000 to 2400000000. The far file of 95a52364 was only read."

@@ -13,3 +13,5 @@ Script: `one_fast_clock_at_start_refuses_tickets`. Found by the independent chec
 **Cost.** With such a leader, heartbeats, lookups at resolvers and checks of primaries start 5 s later. After a true outage they wait for a majority's reports, as answers do.
 
 **Not done.** What such a gateway proposes for a client or a link in those 5 s still bears its own time. Holding that back would leave clients without a refusal while there is no majority, and the island's last time would be too early after a true outage. No wrong answer from it is known.
+
+**An independent check of the fix reports:** "The script passes. A half-upgraded island whose new leader was three days fast kept its time, answered its ticket and took updates."

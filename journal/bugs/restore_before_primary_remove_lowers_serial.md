@@ -15,3 +15,5 @@ Script: `restore_before_primary_remove_lowers_serial`. Found by the independent 
 **What is open.** Between the restore and the repeated order, the old primary still confirms the old serial, so the script still fails. A signed zone does not leap at the order.
 With every disk lost and no neighbour, the island sees just what it would if the zone had never been taken over. Withholding it then would withhold every followed zone after every restore, until an operator's order.
 Two things are left to try: withhold the zone while its primary is below a told serial, and keep a note of `primary remove` in the data folder, as for `hide`.
+
+**An independent check of the fix reports:** "The script still fails as noted, and the repeated order leaps. I found that `primary remove` then `primary add` now stops following, and that leaps past 2,000 million are capped and repeat serials."

@@ -11,3 +11,5 @@ Script: `returning_gateway_counts_outage_twice`. Found by the independent check 
 **Test.** `IslandClockTest.aLeapTakesBackAnOffsetThatHasStoodForADay`.
 
 **Cost.** None is known.
+
+**An independent check of the fix reports:** "The script passes. The time also stayed right through a further power cut of two days."

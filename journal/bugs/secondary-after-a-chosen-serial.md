@@ -23,3 +23,5 @@ A secondary at the very serial that the island has sees no reason to ask, and is
 **A lead that was no bug.** `RestoredSerials` has one row for each apex that a restore began, which the next restore overwrites. So the rows do not grow with time, and are no more than those kept for removed zones.
 
 **An independent check reports:** "with BIND as secondary, `restore --serial` gave one whole transfer and then steps, but `zone add --keep-serial` after a restore still mixes histories; `rewind` was not run."
+
+**An independent check of the fix reports:** "With dig, every IXFR after `restore --serial` gave the whole zone until the serial was raised by 2,000,000,001. After `--keep-serial`, steps returned just past the last old serial."

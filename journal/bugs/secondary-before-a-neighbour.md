@@ -15,3 +15,5 @@ A neighbour does not end the doubt, as a secondary can be ahead of every neighbo
 
 **What is open.** If the leap was outrun and no neighbour knows it, the second of two secondaries with one address and key is sent steps (`secondaries-share-an-address-past-the-leap`, in `TransfersTest`).
 Their requests are equal, so the only cure is never to send steps, and that would end IXFR at every island that was ever restored.
+
+**An independent check of the fix reports:** "With dig at a restored island with no neighbour, the first IXFR gave the whole zone and the next gave steps."

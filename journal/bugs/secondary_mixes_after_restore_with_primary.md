@@ -13,3 +13,5 @@ Script: `secondary_mixes_after_restore_with_primary`. Found by the independent c
 **Cost.** At an island that was ever restored, each secondary takes each followed zone whole once from each gateway, and again after that restarts.
 
 **What is open.** That rule's limit holds here too: past every told serial, the second of two secondaries with one address and key is sent steps (`secondaries-share-an-address-past-the-leap`).
+
+**An independent check of the fix reports:** "I reran the script once, and it passes."

@@ -11,3 +11,5 @@ Script: `secondary_mixes_after_rewind_of_followed_zone`. Found by the independen
 **Test.** `EarlierLifeTest.aFollowedZoneLeapsOnceWhenARestoredIslandTakesItOver`.
 
 **Cost.** None besides that leap.
+
+**An independent check of the fix reports:** "I reran the script once, and it passes; I did not try a signed zone."

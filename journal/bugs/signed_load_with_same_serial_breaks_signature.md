@@ -11,3 +11,5 @@ Script: `signed_load_with_same_serial_breaks_signature`. Found by the independen
 **Test.** `ZonesIT.aSignedZoneIsNeverGivenAnotherSerial`.
 
 **Cost.** The signer must raise the serial, as with `dnssec-signzone -N increment`.
+
+**An independent check of the fix reports:** "A new signing and a first signing at the same serial were refused, and one with a raised serial was loaded."

@@ -11,3 +11,5 @@ Found by the simulation, seeds 600300, 602750, 602800 and 602950 at commit 00bab
 **Test.** `SimulationTest.aStorysClientsReadTheirTicketsBeforeAnExileExpiresThem`.
 
 **Wrong guess.** That the moves had lost the request.
+
+**An independent check of the fix reports:** "Only read. The old check was wrong, since answered tickets expire after 30 days, and the new one is as strict."

@@ -13,3 +13,5 @@ Script: `use_of_whole_zone_does_not_keep_name`. Found by the independent check o
 **Cost.** 512 KiB more memory, and one bit read for each name that a lookup reads from a whole zone. Its effect on speed was not measured. New names in whole zones also start a review of the held names.
 
 **Not chosen.** With shared bits, millions of whole zones' names would keep all junk alive. With no expiry in whole zones, their listed names would count against the limit of names for ever.
+
+**An independent check of the fix reports:** "The script passes. No variations were run."

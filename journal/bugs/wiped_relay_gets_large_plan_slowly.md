@@ -18,3 +18,5 @@ A relay of an earlier version, one behind an agent, and one that is wiped again 
 `LostStateTest.aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate` shows the last of these, where the update takes over five minutes. It is expected to fail, as `relay-wiped-before-its-report`.
 
 **Not taken.** Backing off from the full rate would help only a relay that returns soon. Answering any packet unasked could send while the contact back is closed.
+
+**An independent check of the fix reports:** "The original script passed in 4 s, as did three other wiped-relay scripts. A 0.3 relay recovered after 120 s, and its log's warnings showed no bad bundles."

@@ -11,3 +11,5 @@ Found by the simulation, seed 601226 at commit 00babdba.
 **Test.** `AlarmsTest.aRestoreWithholdsNothingOnceAllOfAResolversNamesAreInAnotherZone`, which fails without the fix.
 
 **Cost.** While the alarm is considered, the replica's names are read until the first that is its own.
+
+**An independent check of the fix reports:** "A restored, cut-off island that held only a denial raised withheld, and cleared it 1.3 s after the link returned. I did not run the resolver's case."

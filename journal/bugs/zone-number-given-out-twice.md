@@ -23,3 +23,5 @@ That costs up to about 200 bytes in an opening, and a row of about 40 bytes at t
 **A lead that was no bug.** A partial replica that has forked, is hidden and is published again does stay pending, but under `older-serial`, and only until the origin's serial catches up. `RollbackTest.aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain` shows that.
 
 **An independent check reports:** "ran two rollbacks that gave numbers out again, and a hide after the same order raised no false fork; the add-and-remove case itself was only read."
+
+**An independent check of the fix reports:** "After 19 zones came and went, hub and subscriber on main kept the forgotten zone under forked-history. Behind a 0.3 hub the subscriber dropped it with no alarm, even after 2."
