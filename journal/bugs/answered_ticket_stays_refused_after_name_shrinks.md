@@ -11,3 +11,5 @@ Script: `answered_ticket_stays_refused_after_name_shrinks`. Found by the indepen
 **Test.** `AnsweredTicketsTest.aNameThatWasTooLargeForAWhileIsNotRefused`.
 
 **Cost.** The earlier bug is open again: the ticket gives 503 while its name is too large.
+
+**An independent check of the fix reports:** "The script passes: the ticket gave 503 once and then its records. The ticket package is again as it was before 67c71e59."

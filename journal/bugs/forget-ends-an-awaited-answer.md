@@ -15,3 +15,5 @@ By reading, the same could happen while a resolver fetched a name.
 **Cost.** The name is then held until it is idle again. An origin below format 4 still has the fault.
 
 **A wrong guess.** It looked like [the wait for an earlier island](early-question-waits-an-hour.md). A trace showed that every such wait had ended.
+
+**An independent check of the fix reports:** "Only read. The change acts only in format 4, and changes no message and no existing test."

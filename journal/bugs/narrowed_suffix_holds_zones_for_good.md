@@ -11,3 +11,5 @@ Script: `narrowed_suffix_holds_zones_for_good`. Found by the independent check o
 **Test.** `EarlierIslandsTest.itIsNarrowedBeforeItsFirstIslandIsHeard`.
 
 **Cost.** A suffix that is added within one in doubt takes one more question and answer.
+
+**An independent check of the fix reports:** "Its script passes. A suffix that was added within one in doubt and taken away again had its public zone released once the old island was heard."

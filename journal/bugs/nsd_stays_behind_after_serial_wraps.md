@@ -15,3 +15,5 @@ Script: `nsd_stays_behind_after_serial_wraps`. Half of K117, which was listed as
 **Cost.** NSD needs three tries at one gateway, and misses the serials between. Clients that share an address and a key share the count, so every third of them gets the whole zone at a wrap.
 
 **Limit.** A wrap is seen by the zone's serial being the lower number. If the serial goes round the whole circle and past NSD's own while NSD is away, and that history is still kept, NSD is still sent steps. That was not tried.
+
+**An independent check of the fix reports:** "The script passes, but NSD still stays behind after 200 small updates or 4 of 50 KB (nsd_hangs_up_at_the_wrap)."

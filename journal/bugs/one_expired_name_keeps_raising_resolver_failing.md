@@ -13,3 +13,5 @@ Script: `one_expired_name_keeps_raising_resolver_failing`. Found by the independ
 **Test.** `OutsideTest.oneNameThatStaysExpiredRaisesNoAlarmAfterItsFirstBackOff`, which also sees the alarm come once every name is expired.
 
 **Cost.** Names that are past their first back-off raise the alarm more slowly. As in 0.3.0, five failures of one name that count still raise it if no other name is looked at between them, as in the first back-off.
+
+**An independent check of the fix reports:** "The script passes, with the alarm only in the first back-off. When the other name's server went away too, the alarm came within about 30 s and was on at the end."

@@ -12,3 +12,5 @@ For the same reason, `zone load` after a restore could undo such a zone's update
 **Test.** `KeptUpdatesIT.aRestoreInAMoveLeavesTheExportToBeMadeAndTheUpdatesGuarded` and `aZoneThatCameWithTheIslandIsGuardedFromALoadAfterARestore`. Without the fix the removal and the load went through. The case of a signed zone has no test.
 
 **Cost.** After a restore, a zone that came with `form` needs a fresh export or `--force` for its first load, or for its removal in a move, even if it never took an update.
+
+**An independent check of the fix reports:** "The script passes, and a signed zone that was restored before and again in a move could be exported, added at the new island and removed. Two older faults remain: the refusal's advice can undo the new island's loads, and a restore made by 0.3.0 leaves a load unguarded."

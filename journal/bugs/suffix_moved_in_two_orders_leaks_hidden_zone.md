@@ -13,3 +13,5 @@ Script: `suffix_moved_in_two_orders_leaks_hidden_zone`. Found by the independent
 **Cost.** One stored entry for each such suffix. The new origin's zones wait for the last island, however long ago that had the suffix, unless it has left the federation.
 
 **What remains.** An island that is formed or enters format 4 while the suffix is nobody's knows of no last island. That is the case of `hidden-moved-to-a-new-island`.
+
+**An independent check of the fix reports:** "Its script passes. Zones hidden by name and by wildcard, and removed while the suffix was nobody's, stayed hidden when their island was cut off and the new one was restored in the vacancy."

@@ -13,3 +13,5 @@ Script: `use_takes_back_names_drop`. Found by the independent check of the fixes
 **Cost.** One more read of the row for each answer.
 
 **Not chosen.** Ending the stage when the request leaves: in an unplanned blackout it leaves at once, and a use after the review would subscribe to the name again.
+
+**An independent check of the fix reports:** "The script passes, also with three gateways of which one was killed and started after the order."

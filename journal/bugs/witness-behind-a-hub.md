@@ -16,3 +16,5 @@ A note that the origin writes after the restore could reach the witness through 
 **Cost.** Two new messages, `recall` and `recalled`, and a longer note. A witness below format 4 cannot be asked, so behind a hub it still needs `interisland dismiss`.
 
 **Not taken.** Keeping the new note back during the wait would lose its orders in a second restore.
+
+**An independent check of the fix reports:** "After one restore the witness's note came back in every variation, and a 0.3 witness kept the wait up until it was upgraded, with no alarm of its own. After two restores with a `hide` between, the wait can end without the first note, and the hidden zone leaks (a find)."
