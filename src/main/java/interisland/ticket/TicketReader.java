@@ -202,12 +202,23 @@ public final class TicketReader {
     Answer answer =
         Lookup.answer(
             views.latest().zones(), question.name(), question.type(), replica.clock().now());
-    return slip.isAnsweredBy(answer) || replica.loop().nanos() - deadline >= 0
+    return slip.isAnsweredBy(answer)
+            || isRefused(slip, answer)
+            || replica.loop().nanos() - deadline >= 0
         ? CompletableFuture.completedFuture(true)
         : tickets
             .watchers
             .watch(inbox, NAME_POLL_MS, () -> true)
             .thenCompose(_ -> pollName(inbox, slip, deadline));
+  }
+
+  /**
+   * Whether this lookup leaves an answered ticket nothing to show, and its origin has just refused
+   * to send the name again, as it would for a new ticket.
+   */
+  public boolean isRefused(Slip slip, Answer answer) {
+    return !slip.isAnsweredBy(answer)
+        && tickets.refusals.stands(slip.question.name(), replica.clock().elapsed());
   }
 
   private CompletableFuture<Collected> collect(List<Ticket> page) {
@@ -247,6 +258,9 @@ public final class TicketReader {
           Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
           if (!question.isMissedBy(answer, replica.island())) {
             return Expectation.of(now);
+          }
+          if (slip.seq != 0 && !slip.isAnsweredBy(answer)) {
+            tickets.refusals.read(question.name());
           }
           if (slip.seq != 0 && !tickets.partials.isComing(answer.last(), question.type())) {
             replica.propose(new TicketCommand.Refetch(question.name(), question.type()));

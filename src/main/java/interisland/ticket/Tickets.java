@@ -64,6 +64,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   final InboxWatchers watchers;
   final Repeats repeats;
   final Turnover turnover;
+  final Refusals refusals = new Refusals();
   private final Audit audit;
   private final Refetcher refetcher;
   private final LeaderTask chore;
@@ -507,6 +508,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     @Override
     public void arrived(Name name, Partials.Arrival arrival) {
       loaded().resolution.wake(name, arrival);
+      refusals.arrived(name, arrival, replica.elapsed());
       if (arrival == Partials.Arrival.REPLY) {
         refetcher.replied(name);
       }
@@ -517,6 +519,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       if (loaded != null) {
         loaded.resolution.wakeWithin(apex);
         refetcher.zoneReplaced();
+        refusals.zoneChanged();
       }
     }
 

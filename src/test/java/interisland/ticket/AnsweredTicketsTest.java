@@ -4,6 +4,7 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -70,21 +71,80 @@ class AnsweredTicketsTest {
   void aNameThatWasTooLargeForAWhileIsNotRefused() {
     String id = mars.ask("a.earth.");
     world.settle();
-    for (String sign : List.of("+", "-")) {
-      earth.edit(
-          "earth.",
-          IntStream.range(0, 2500)
-              .mapToObj(i -> sign + "a.earth. 60 IN TXT " + i + "x".repeat(240))
-              .toArray(String[]::new));
-      world.settle();
-      world.settle();
-    }
+    resize("+");
+    resize("-");
 
     var slip = mars.replica.await(mars.counter.ticket(id)).slips().getFirst();
     assertThat(slip.homeless()).isFalse();
+    assertThat(isRefused(slip)).isFalse();
     mars.replica.await(mars.counter.expectedAt(slip));
     world.settle();
     assertThat(mars.records("a.earth.")).isNotEmpty();
+  }
+
+  @Test
+  void aNameThatHasGrownTooLargeIsRefusedUntilItShrinks() {
+    TicketReader.Slip slip = grown();
+    mars.replica.await(mars.counter.expectedAt(slip));
+    var inboxCall = mars.counter.awaitName(host(1), slip, 60_000);
+    world.settle();
+    assertThat(inboxCall).isCompleted();
+    for (int read = 0; read < 40; read++) {
+      mars.replica.await(mars.counter.expectedAt(slip));
+      assertThat(isRefused(slip)).isTrue();
+      world.settle();
+    }
+
+    resize("-");
+    mars.replica.await(mars.counter.expectedAt(slip));
+    world.settle();
+    assertThat(isRefused(slip)).isFalse();
+    assertThat(mars.records("a.earth.")).isNotEmpty();
+  }
+
+  @Test
+  void aRefusalLapsesThoughTheTicketIsReadThroughABlackout() {
+    TicketReader.Slip slip = grown();
+    mars.replica.await(mars.counter.expectedAt(slip));
+    world.settle();
+    assertThat(isRefused(slip)).isTrue();
+
+    world.link(false);
+    for (long ms = 0; ms < Refusals.STANDS_MS; ms += 1000) {
+      mars.replica.await(mars.counter.expectedAt(slip));
+      world.scheduler.runFor(1000);
+    }
+    assertThat(isRefused(slip)).isFalse();
+  }
+
+  @Test
+  @KnownBug("refusal-of-a-grown-name-lapses")
+  void aTicketThatIsSeldomReadIsRefusedToo() {
+    TicketReader.Slip slip = grown();
+    mars.replica.await(mars.counter.expectedAt(slip));
+    world.scheduler.runFor(60_000);
+    assertThat(isRefused(slip)).as("refusal-of-a-grown-name-lapses").isTrue();
+  }
+
+  private TicketReader.Slip grown() {
+    String id = mars.ask("a.earth.");
+    world.settle();
+    resize("+");
+    return mars.slip(id);
+  }
+
+  private void resize(String sign) {
+    earth.edit(
+        "earth.",
+        IntStream.range(0, 2500)
+            .mapToObj(i -> sign + "a.earth. 60 IN TXT " + i + "x".repeat(240))
+            .toArray(String[]::new));
+    world.settle();
+    world.settle();
+  }
+
+  private boolean isRefused(TicketReader.Slip slip) {
+    return mars.counter.isRefused(slip, mars.lookUp("a.earth."));
   }
 
   @Test

@@ -169,6 +169,10 @@ public final class LookupRoutes implements RouteGroup {
       return null;
     }
     Expectation expected = Call.await(counter.expectedAt(slip));
+    if (counter.isRefused(slip, answer)) {
+      AnswerJson.fill(body, answer);
+      return null;
+    }
     AnswerJson.incomplete(body, answer, expected);
     return slip.isAnsweredBy(answer) ? null : expected;
   }
