@@ -18,11 +18,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tomlj.MutableTomlTable;
 
 /** The file that all sites share: the parties, and the contact plan in absolute times. */
 public final class FederationFile {
+
+  /** What a file states, and the ION and HDTN files that it names. */
+  public record Contents(Federation federation, List<Path> plans) {}
 
   private FederationFile() {}
 
@@ -32,10 +36,14 @@ public final class FederationFile {
 
   /** As above, and says what the plans that it names hold that is left out. */
   public static Federation read(Path file, List<String> warnings) {
-    return Section.read(file, top -> read(top, warnings));
+    return Section.read(file, top -> read(top, warnings)).federation();
   }
 
-  private static Federation read(Section top, List<String> warnings) {
+  public static Contents contents(Path file) {
+    return Section.read(file, top -> read(top, new ArrayList<>()));
+  }
+
+  private static Contents read(Section top, List<String> warnings) {
     Suffixes suffixes = new Suffixes();
     Map<Long, String> numbers = new HashMap<>();
     List<Party> parties =
@@ -49,21 +57,28 @@ public final class FederationFile {
     Map<String, Long> versions = new TreeMap<>();
     top.entries("versions", entry -> Map.entry(entry.key(), entry.whole(0, Federation.MAX_VERSION)))
         .forEach(entry -> versions.put(entry.getKey(), entry.getValue()));
-    return new Federation(parties, plan(top, parties, warnings), versions);
+    List<Path> plans = new ArrayList<>();
+    List<Contact> contacts = plan(top, parties, warnings, plans::add);
+    return new Contents(new Federation(parties, contacts, versions), List.copyOf(plans));
   }
 
-  /** A table's contacts, and those of the ION and HDTN files that it names, less its blackouts. */
-  static List<Contact> plan(Section top, @Nullable List<Party> parties, List<String> warnings) {
+  /**
+   * A table's contacts, and those of the ION and HDTN files that it names, less its blackouts. The
+   * consumer hears of each such file.
+   */
+  static List<Contact> plan(
+      Section top, @Nullable List<Party> parties, List<String> warnings, Consumer<Path> named) {
     PlanKeys keys =
         PlanKeys.absolute(
             parties == null ? null : new TreeSet<>(parties.stream().map(Party::name).toList()));
     List<Contact> contacts = new ArrayList<>(PlanKeys.all(top, "contacts", keys::contacts));
-    contacts.addAll(PlanKeys.all(top, "plans", section -> foreign(section, parties, warnings)));
+    contacts.addAll(
+        PlanKeys.all(top, "plans", section -> foreign(section, parties, warnings, named)));
     return Blackout.cut(contacts, PlanKeys.all(top, "blackouts", keys::blackouts));
   }
 
   private static List<Contact> foreign(
-      Section section, @Nullable List<Party> parties, List<String> warnings) {
+      Section section, @Nullable List<Party> parties, List<String> warnings, Consumer<Path> named) {
     Section.Value file = section.key("file");
     if (file.text().toLowerCase(Locale.ROOT).endsWith(".toml")) {
       throw file.fault("must be an ION or HDTN plan; join TOML files end to end");
@@ -72,6 +87,7 @@ public final class FederationFile {
         new PlanFile.Context(
             parties, section.optional("start").map(Section.Value::instant).orElse(null));
     PlanFile plan = file.checked(() -> PlanFile.read(file.path(), context));
+    named.accept(file.path());
     warnings.addAll(plan.warnings());
     return plan.contacts();
   }

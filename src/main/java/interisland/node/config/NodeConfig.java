@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import java.util.function.Function;
 /**
  * One process's file, with the secrets and the federation that it names.
  *
- * @param sources this file, and those two
+ * @param sources this file, those two, and for a gateway the plans that the federation file names
  * @param data the folder of its state, which may not exist yet
  * @param link where it listens for bundles
  * @param neighbours for each party that it has contacts with, its addresses, of which one at a time
@@ -49,18 +50,19 @@ public record NodeConfig(
     Optional<GatewayConfig> gateway) {
 
   public static NodeConfig read(Path file) {
-    return read(file, FederationFile::read);
+    return read(file, FederationFile::contents);
   }
 
   /**
    * As above, for a caller that reads many nodes' files and keeps the federation that they share.
    */
-  public static NodeConfig read(Path file, Function<Path, Federation> federations) {
+  public static NodeConfig read(Path file, Function<Path, FederationFile.Contents> federations) {
     return Section.read(file, top -> read(top, federations));
   }
 
-  private static NodeConfig read(Section top, Function<Path, Federation> federations) {
-    Federation federation = federations.apply(top.key("federation").path());
+  private static NodeConfig read(Section top, Function<Path, FederationFile.Contents> federations) {
+    FederationFile.Contents contents = federations.apply(top.key("federation").path());
+    Federation federation = contents.federation();
     Map<String, Party> parties = new TreeMap<>();
     federation.parties().forEach(party -> parties.put(party.name(), party));
     Party party =
@@ -81,15 +83,20 @@ public record NodeConfig(
           .fault(
               "none of its party_keys is listed for " + party.name() + " in the federation file");
     }
+    List<Path> sources =
+        new ArrayList<>(
+            List.of(top.file(), top.key("federation").path(), top.key("secrets").path()));
     Optional<GatewayConfig> gateway = Optional.empty();
     if (party.kind() == Party.Kind.ISLAND) {
       Secrets.Island island =
           secrets.island().orElseThrow(() -> top.key("secrets").fault("has no island_secret"));
       gateway = Optional.of(GatewayConfig.read(top, node, island));
+      // A relay acts on what it reads, and a plan that is half written may be a valid one.
+      sources.addAll(contents.plans());
     }
     return new NodeConfig(
         top.file().toAbsolutePath(),
-        List.of(top.file(), top.key("federation").path(), top.key("secrets").path()),
+        List.copyOf(sources),
         party,
         node,
         top.key("data").path(),

@@ -108,7 +108,7 @@ public record PlanFile(String format, List<Contact> contacts, List<String> warni
     }
     return new PlanFile(
         "Interisland",
-        Section.read(file, top -> FederationFile.plan(top, context.parties(), warnings)),
+        Section.read(file, top -> FederationFile.plan(top, context.parties(), warnings, _ -> {})),
         warnings);
   }
 

@@ -1,7 +1,6 @@
 package interisland.tools.lab;
 
 import interisland.base.health.Refusal;
-import interisland.federation.Federation;
 import interisland.node.Founder;
 import interisland.node.config.FederationFile;
 import interisland.node.config.NodeConfig;
@@ -41,10 +40,11 @@ final class Share {
    * each.
    */
   static void found(Lab lab, LabLayout layout, Scenario scenario) throws IOException {
-    Map<Path, Federation> federations = new ConcurrentHashMap<>();
+    Map<Path, FederationFile.Contents> federations = new ConcurrentHashMap<>();
     Function<Path, NodeConfig> reader =
         path ->
-            NodeConfig.read(path, file -> federations.computeIfAbsent(file, FederationFile::read));
+            NodeConfig.read(
+                path, file -> federations.computeIfAbsent(file, FederationFile::contents));
     List<NodeConfig> gateways =
         lab.processes().stream()
             .filter(process -> !process.isEmulator() && !process.spec().spare())

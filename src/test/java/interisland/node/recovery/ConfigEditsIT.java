@@ -114,7 +114,6 @@ class ConfigEditsIT {
   }
 
   @Test
-  @KnownBug("plan-file-edit-unseen")
   void anEditOfAnIonFileAloneRaisesAnAlarm(@TempDir Path folder) throws Exception {
     try (Drill drill = Drill.up("config-ion", 1, 1)) {
       String pass = "a contact +0 +600 1 2 %d\na range +0 +600 1 2 1\n";

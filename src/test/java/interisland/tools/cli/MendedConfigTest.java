@@ -2,6 +2,7 @@ package interisland.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.NodeConfig;
@@ -13,30 +14,20 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MendedConfigTest {
+  private static final String PASS = "a contact +0 +600 1 2 %d\na range +0 +600 1 2 1\n";
+
   @Test
   void aFileThatOnlyTheBadConfigNamesIsReadOnceItIsMended(@TempDir Path folder) throws IOException {
-    assertThat(
-            Commands.commandLine("init")
-                .setOut(new PrintWriter(Writer.nullWriter()))
-                .execute(
-                    "init",
-                    "earth",
-                    "--dir",
-                    folder.toString(),
-                    "--number",
-                    "1",
-                    "--host",
-                    "127.0.0.1"))
-        .isZero();
+    init(folder, "earth", "--number=1");
     Path config = folder.resolve("earth-1.toml");
     Alarms alarms = new Alarms();
     List<NodeConfig> taken = new ArrayList<>();
-    ConfigWatch watch = new ConfigWatch(NodeConfig.read(config), alarms, taken::add);
-    watch.poll();
+    ConfigWatch watch = watch(config, alarms, taken);
     Path renewed = Files.copy(folder.resolve("secrets.toml"), folder.resolve("renewed.toml"));
     Files.setPosixFilePermissions(renewed, PosixFilePermissions.fromString("rw-r--r--"));
     Files.writeString(config, Files.readString(config).replace("secrets.toml", "renewed.toml"));
@@ -56,5 +47,65 @@ class MendedConfigTest {
       watch.poll();
     }
     assertThat(taken).as("a sound config is read only when it changes").isEmpty();
+  }
+
+  @Test
+  void aGatewayReadsAnIonFileThatWasEditedOrMended(@TempDir Path folder) throws IOException {
+    Path ion = planByIon(folder);
+    Alarms alarms = new Alarms();
+    List<NodeConfig> taken = new ArrayList<>();
+    ConfigWatch watch = watch(folder.resolve("earth/earth-1.toml"), alarms, taken);
+    Files.delete(ion);
+    watch.poll();
+    assertThat(alarms.active()).singleElement().asString().contains("bad-config");
+
+    Files.writeString(ion, PASS.formatted(20_000));
+    watch.poll();
+    assertThat(alarms.active()).isEmpty();
+    assertThat(taken.getLast().federation()).isNotEqualTo(taken.getFirst().federation());
+  }
+
+  @Test
+  @KnownBug("plan-file-edit-unseen")
+  void aRelayTakesOnSuchAnEditOrRaisesAnAlarm(@TempDir Path folder) throws IOException {
+    Path ion = planByIon(folder);
+    Alarms alarms = new Alarms();
+    List<NodeConfig> taken = new ArrayList<>();
+    ConfigWatch watch = watch(folder.resolve("orbiter/orbiter.toml"), alarms, taken);
+    Files.writeString(ion, PASS.formatted(20_000));
+    watch.poll();
+    assertThat(taken.size() > 1 || !alarms.active().isEmpty()).as("plan-file-edit-unseen").isTrue();
+  }
+
+  private static ConfigWatch watch(Path config, Alarms alarms, List<NodeConfig> taken) {
+    ConfigWatch watch = new ConfigWatch(NodeConfig.read(config), alarms, taken::add);
+    watch.poll();
+    return watch;
+  }
+
+  /** Sets up an island and a relay, whose federation files name the ION file that it returns. */
+  private static Path planByIon(Path folder) throws IOException {
+    init(folder.resolve("earth"), "earth", "--number=1");
+    init(folder.resolve("orbiter"), "orbiter", "--number=2", "--relay");
+    Path ion = Files.writeString(folder.resolve("passes.ionrc"), PASS.formatted(1000));
+    Path island = folder.resolve("earth/federation.toml");
+    Path relay = folder.resolve("orbiter/federation.toml");
+    String joined =
+        Files.readString(island)
+            + Files.readString(relay)
+            + "\n[[plans]]\nfile = '%s'\nstart = 2090-01-01T00:00:00Z\n".formatted(ion);
+    Files.writeString(island, joined);
+    Files.writeString(relay, joined);
+    return ion;
+  }
+
+  private static void init(Path folder, String... arguments) {
+    String[] all =
+        Stream.concat(
+                Stream.of("init", "--dir=" + folder, "--host=127.0.0.1"), Stream.of(arguments))
+            .toArray(String[]::new);
+    assertThat(
+            Commands.commandLine("init").setOut(new PrintWriter(Writer.nullWriter())).execute(all))
+        .isZero();
   }
 }
