@@ -1,13 +1,16 @@
 package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.federation.trust.CheapCurves;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.node.gateway.Restoration;
 import interisland.origin.update.Transaction;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
@@ -105,6 +108,19 @@ class LargeZoneFileTest {
       assertThat(zone.size()).isEqualTo(NAMES + 2);
       node.kill();
     }
+  }
+
+  @Test
+  @KnownBug("salvage-ignores-manifest-copy")
+  void soDoesASalvageThatComesBeforeAnyStart() throws IOException {
+    Machine node = stoppedWithNoRoom();
+    assertThat(Restoration.salvage("earth", node.disk, CheapCurves.INSTANCE).position())
+        .isPositive();
+    damage(newestCheckpoint(node).resolve("manifest"));
+
+    Throwable refusal =
+        catchThrowable(() -> Restoration.salvage("earth", node.disk, CheapCurves.INSTANCE));
+    assertThat(refusal).as("salvage-ignores-manifest-copy").isNull();
   }
 
   private Machine stoppedWithNoRoom() {

@@ -138,6 +138,18 @@ class EarlierIslandsTest {
   }
 
   @Test
+  @KnownBug("formed-with-a-vacant-suffix")
+  void anIslandJoinsWithASuffixThatWasNobodys() {
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    earth.add(VAULT, 3);
+    sea.run(70_000);
+    move("earth.", "nobody");
+    join().add(VAULT, 3);
+    sea.run(260_000);
+    assertThat(atMars(VAULT)).as("formed-with-a-vacant-suffix").isNotEqualTo(Status.OK);
+  }
+
+  @Test
   @KnownBug("two-moves-heard-as-one")
   void theLastIslandNeverHearsOfTheSecond() {
     Island luna = sea.found("luna");
