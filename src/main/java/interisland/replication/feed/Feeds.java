@@ -38,6 +38,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
     default void zoneChanged(Name apex) {}
 
+    /** These whole replicas are about to turn partial together, and may keep names. */
+    default void turningPartial(String origin, List<Name> apexes) {}
+
     /** The names that a whole replica should go on answering once it is partial. */
     default List<Name> namesToKeep(String origin, Name apex) {
       return List.of();
@@ -193,6 +196,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     @Override
     public void zoneChanged(Name apex) {
       listeners.forEach(listener -> listener.zoneChanged(apex));
+    }
+
+    @Override
+    public void turningPartial(String origin, List<Name> apexes) {
+      listeners.forEach(listener -> listener.turningPartial(origin, apexes));
     }
 
     @Override

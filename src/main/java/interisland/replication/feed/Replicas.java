@@ -101,6 +101,16 @@ final class Replicas {
 
   /** Places every zone again, after the patterns or the suffixes changed. */
   void placeAll(Feed feed) {
+    listener.turningPartial(
+        feed.origin,
+        feed.catalog.all().stream()
+            .filter(
+                listing ->
+                    isEntitled(feed, listing.apex())
+                        && mustShrink(feed, listing)
+                        && keepsNames(feed, listing))
+            .map(Listing::apex)
+            .toList());
     feed.catalog.all().forEach(listing -> place(feed, listing));
   }
 
@@ -119,10 +129,7 @@ final class Replicas {
       remove(feed, apex);
     } else if (zone == null || !zone.info().origin().equals(feed.origin)) {
       makePartial(feed, listing, 0);
-    } else if (zone.whole()
-        && !feed.isSetAside(apex)
-        && !awaitsAdoption(feed, listing.id())
-        && !(listing.shape().whole() && feed.wants(apex))) {
+    } else if (mustShrink(feed, listing)) {
       shrink(feed, listing);
     } else if (!zone.whole() && zone.head().epoch() != listing.shape().epoch()) {
       makePartial(feed, listing, 0);
@@ -130,6 +137,25 @@ final class Replicas {
       reinstate(feed, zone);
       refresh(feed, listing);
     }
+  }
+
+  private boolean mustShrink(Feed feed, Listing listing) {
+    Name apex = listing.apex();
+    Zone zone = context.zone(apex);
+    return zone != null
+        && zone.whole()
+        && zone.info().origin().equals(feed.origin)
+        && !feed.isSetAside(apex)
+        && !awaitsAdoption(feed, listing.id())
+        && !(listing.shape().whole() && feed.wants(apex));
+  }
+
+  /** Whether a whole replica is followed and shown, so that its names can stay as it shrinks. */
+  private boolean keepsNames(Feed feed, Listing listing) {
+    return context.replica().format() > 3
+        && feed.holdings.get(listing.id()) != null
+        && !feed.state.forked.contains(listing.id())
+        && !requireNonNull(context.zone(listing.apex())).info().withheld();
   }
 
   /** Whether a whole replica may have changes that its origin lacks, and must stay as it is. */
@@ -146,13 +172,14 @@ final class Replicas {
     Name apex = listing.apex();
     boolean followed = feed.holdings.get(listing.id()) != null;
     boolean adopted = context.replica().format() > 3 && feed.state.forked.contains(listing.id());
+    boolean keeps = keepsNames(feed, listing);
     letGo(feed, listing);
     Zone whole = requireNonNull(context.zone(apex));
     Head head = whole.head();
     ZoneInfo info = whole.info();
     Rr soa = whole.soa();
     Map<Name, Verdict> kept = new LinkedHashMap<>();
-    if (context.replica().format() > 3 && followed && !adopted && !info.withheld()) {
+    if (keeps) {
       listener
           .namesToKeep(feed.origin, apex)
           .forEach(name -> kept.put(name, requireNonNull(whole.verdict(name))));

@@ -128,19 +128,23 @@ public final class Partials implements StateModule<PartialCommand> {
           }
 
           @Override
+          public void turningPartial(String origin, List<Name> apexes) {
+            if (apexes.size() > 1 && canConfirmKeptNames(origin)) {
+              KeptNames.targets(replica.zones().snapshot(), apexes, holdings::namesIn)
+                  .forEach(target -> listAsHeld(target, origin));
+            }
+          }
+
+          @Override
           public List<Name> namesToKeep(String origin, Name apex) {
-            // An older origin cannot say whether they are of its history.
-            return post.format(origin) > 2
+            return canConfirmKeptNames(origin)
                 ? KeptNames.of(replica.zones().snapshot(), apex, holdings.namesIn(apex))
                 : List.of();
           }
 
           @Override
           public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
-            verdicts.keySet().stream()
-                .map(name -> new HeldName(apex, name))
-                .filter(held -> holdings.get(held) == null)
-                .forEach(held -> holdings.put(held, origin, replica.elapsed()));
+            verdicts.keySet().forEach(name -> listAsHeld(new HeldName(apex, name), origin));
             asking.namesKept(origin, apex, verdicts);
           }
 
@@ -199,6 +203,17 @@ public final class Partials implements StateModule<PartialCommand> {
             asking.zoneChanged(apex);
           }
         });
+  }
+
+  /** An older origin cannot say whether they are of its history. */
+  private boolean canConfirmKeptNames(String origin) {
+    return post.format(origin) > 2;
+  }
+
+  private void listAsHeld(HeldName held, String origin) {
+    if (holdings.get(held) == null) {
+      holdings.put(held, origin, replica.elapsed());
+    }
   }
 
   /** Local names are never asked for, so only the list can tell of a zone that has them by name. */

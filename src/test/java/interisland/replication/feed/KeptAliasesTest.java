@@ -78,10 +78,42 @@ class KeptAliasesTest {
   }
 
   @Test
-  @KnownBug("moved-alias-into-another-zone")
   void aTargetInAnotherZoneIsKept() {
     edit(List.of(FIRST), "al.earth. 60 IN CNAME host0.lib.earth.");
     turnPartialInABlackout();
+    assertThat(answer().status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aChainThroughAnotherZoneAndBackIsKeptAndThenFollowed() {
+    String onward = "via.lib.earth. 60 IN CNAME host0.earth.";
+    editIn("lib.earth.", List.of(), onward);
+    edit(List.of(FIRST), "al.earth. 60 IN CNAME via.lib.earth.");
+    turnPartialInABlackout();
+    assertThat(answer().status()).isEqualTo(Status.OK);
+    assertThat(mars.zone("lib.earth.").size()).isOne();
+
+    sea.network.open = (_, _) -> true;
+    assertThat(sea.scheduler.runUntil(() -> answer().status() != Status.OK, 130_000)).isFalse();
+    String address = "via.lib.earth. 60 IN A 10.0.0.2";
+    editIn("lib.earth.", List.of(onward), address);
+    assertThat(answer().records()).endsWith(RecordText.parse(address));
+    assertThat(mars.alarms()).isEmpty();
+
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns(ZONES)));
+    sea.run(70_000);
+    assertThat(mars.zone("lib.earth.").whole()).isTrue();
+    turnPartialInABlackout();
+    assertThat(answer().records()).endsWith(RecordText.parse(address));
+  }
+
+  @Test
+  @KnownBug("moved-alias-into-another-zone")
+  void soItIsIfThatZoneTurnsPartialByAnOrderOfItsOwn() {
+    edit(List.of(FIRST), "al.earth. 60 IN CNAME host0.lib.earth.");
+    sea.network.open = (_, _) -> false;
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("lib.earth.")));
+    sea.run(70_000);
     assertThat(answer().status()).as("moved-alias-into-another-zone").isEqualTo(Status.OK);
   }
 
@@ -98,9 +130,13 @@ class KeptAliasesTest {
   }
 
   private void edit(List<String> deletes, String... adds) {
+    editIn("earth.", deletes, adds);
+  }
+
+  private void editIn(String apex, List<String> deletes, String... adds) {
     earth.replica.entry(
         () -> {
-          Draft draft = earth.ledger.draft(Name.of("earth."));
+          Draft draft = earth.ledger.draft(Name.of(apex));
           Rr soa = draft.soa();
           draft.apply(
               new Delta(
