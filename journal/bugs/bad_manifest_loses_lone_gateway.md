@@ -12,6 +12,6 @@ Script: `bad_manifest_loses_lone_gateway`. Part of K5. Found by the independent 
 
 **Cost.** On an island of one or two, each checkpoint writes and syncs one more small file.
 
-**Limits.** `salvage` does not use the copy, as it does not use parity, so start the gateway once first. Damage to the manifest and to another file of the same checkpoint at once needs the spare.
+**Limits.** `salvage` does not use the copy, as it does not use parity, so start the gateway once first. `LargeZoneFileTest.soDoesASalvageThatComesBeforeAnyStart` is expected to fail, as `salvage-ignores-manifest-copy`. Damage to the manifest and to another file of the same checkpoint at once needs the spare.
 
 **An independent check of the fix reports:** "A lone gateway that was short of disk started with its update after each of 8 cases of a damaged, empty or lost manifest, also damaged while it ran, after a restore and after an upgrade from 0.3.0."

@@ -1,6 +1,6 @@
 # An answered ticket cannot be read once its name has grown too large
 
-Open. Script: `checks/known/grown_name_leaves_ticket_unreadable.py`. Found by the independent check of the core.
+**Partly fixed.** Script: `grown_name_leaves_ticket_unreadable`. Found by the independent check of the core.
 
 **How it shows.** A name grows past 512 KiB after its ticket was answered. While it is that large, every read of the ticket gives 503 and requests the name again, and the inbox is held up.
 
@@ -8,6 +8,14 @@ Open. Script: `checks/known/grown_name_leaves_ticket_unreadable.py`. Found by th
 
 **Failed attempt.** Commit 67c71e59 remembered each refusal in memory, and a read stored it in the ticket. The ticket then stayed `refused` after the name had shrunk. That is [a wrong answer](answered_ticket_stays_refused_after_name_shrinks.md), so the change was undone.
 
-**Idea, not tried.** Store nothing, and show `refused` only for a short time after the refusal of a request that a read caused. The ticket would then alternate between 503 and `refused`, and could still read `refused` just after the name had shrunk. To be sure, the origin must say when a refused name can be sent again.
+**An independent check of that attempt reports:** "The script passes, and tickets recover after hide and publish in four orders. The fix makes a passing refusal last (answered_ticket_stays_refused_after_name_shrinks, answered_ticket_stays_refused_after_no_room)."
 
-**An independent check of the fix reports:** "The script passes, and tickets recover after hide and publish in four orders. The fix makes a passing refusal last (answered_ticket_stays_refused_after_name_shrinks, answered_ticket_stays_refused_after_no_room)."
+**Fix.** `Refusals` stores nothing in the ticket. A gateway notes the names that a read has asked for again. If the origin refuses one, the ticket reads `refused` there for 30 s, and no longer holds up its inbox.
+Each read still asks again, so the records come back. The refusal of an unprompted request does not count. No command reads the notes, so no format changes.
+
+**Test.** `AnsweredTicketsTest.aNameThatHasGrownTooLargeIsRefusedUntilItShrinks` and `aRefusalLapsesThoughTheTicketIsReadThroughABlackout`.
+
+**Cost.** For up to 30 s, a read can give `refused` though the name has shrunk, or its resolver has room again. A new ticket that was issued at the read before would read so too.
+
+**Open: `refusal-of-a-grown-name-lapses`.** A read that follows no recent refusal gives 503, so a reader who calls seldom always gets that. Its inbox waits for a round trip, and for five minutes at most if it calls seldom.
+To do better, the origin must say when a refused name can be sent again. `aTicketThatIsSeldomReadIsRefusedToo` is expected to fail.

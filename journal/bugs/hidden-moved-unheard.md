@@ -25,6 +25,7 @@ The cost is that such an island's zones miss elsewhere until that island is hear
 **Still open.** Each has a test in `EarlierIslandsTest` that is expected to fail.
 
 - A new island that takes over the very suffix of an island with none above it has nothing in its federation file that names that island. Asking those whose entries changed in the same order would make two new islands wait for each other.
+- So it is with a new island whose suffix was nobody's (`formed-with-a-vacant-suffix`). Only the islands that saw the suffix fall vacant know who had it last.
 - The apex. Take a held zone below a public zone of the same island. If it proves hidden, its names must have been denied from that zone. If it proves new, they must have missed. Only its apex tells other islands which names to treat so, unless the public zone stops denying any name, which breaks answering in a blackout.
   With no public zone above it, a mark at the suffix could stand for it. That was not built.
 

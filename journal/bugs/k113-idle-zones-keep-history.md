@@ -7,3 +7,6 @@
 **Cause.** A zone's share shrinks as others get history, but an idle zone is not trimmed again.
 
 **Test.** `replication.feed.KnownBugsTest.zonesThatFellIdleGiveUpHistoryOnceOthersShareTheBudget`.
+
+**Why it is still open.** No fix was built. Trimming all zones whenever their number doubles is one long step with 40,000 zones, and still leaves twice the budget.
+A walk in slices needs a new command, and must keep what each subscriber and kept copy needs. A mistake there loses history, while the bug costs only disk.

@@ -12,7 +12,10 @@ Script: `moved_alias_misses_once_zone_is_partial`. Found by the independent chec
 
 **Cost.** Each held name is read twice in that command. The targets count as just used.
 
-**Open: `moved-alias-into-another-zone`.** A new target in another zone that also turns partial still misses until the link is back. Zones turn partial one at a time, and nothing lists the aliases that lead into one.
-Reading every held name for each zone would stall an `unsubscribe` of many zones, so that was not built. `KeptAliasesTest.aTargetInAnotherZoneIsKept` is expected to fail.
+**A target in another zone** missed too (`moved-alias-into-another-zone`), since zones turn partial one at a time. Now, before an order turns several zones of one origin partial, the chains of their held aliases are followed through all of them, and the targets are listed as held.
+That reads those held names once more. The tests are `aTargetInAnotherZoneIsKept` and `aChainThroughAnotherZoneAndBackIsKeptAndThenFollowed`.
 
-**An independent check of the fix reports:** "Moved 12 held aliases (to a wildcard, a DNAME, a cut, an absent name, a loop, chains of 16 and 21) and unsubscribed in a blackout, with three gateways, a restart of all, later edits, and again with a 0.3.0 origin. All equalled the origin, except that a target of 600 kB, which is over the limit of K111, missed once the link was back."
+**Still open.** The target misses until the link is back if its zone turns partial without the alias's, or has another origin. Nothing lists the aliases that lead into a zone,
+and reading all of an island's held names at each such order would hold up updates. `soItIsIfThatZoneTurnsPartialByAnOrderOfItsOwn` is expected to fail.
+
+**An independent check of the first fix reports:** "Moved 12 held aliases (to a wildcard, a DNAME, a cut, an absent name, a loop, chains of 16 and 21) and unsubscribed in a blackout, with three gateways, a restart of all, later edits, and again with a 0.3.0 origin. All equalled the origin, except that a target of 600 kB, which is over the limit of K111, missed once the link was back."
