@@ -17,6 +17,6 @@ The numbers are not signed, which lets a hub withhold a zone, as it could before
 **Cost.** A few bytes in each heartbeat while a move is unfinished.
 
 **What is open.** The old origin still answers requests for single names, and its reply confirms a restored partial replica (`restored-partial-of-a-moved-zone`, in the same class).
-An old origin that has not heard of the move has nothing to tell, and one at 0.3, or a hub at 0.3, does not tell it.
+An old origin that has not heard of the move has nothing to tell, and one at 0.3, or a hub at 0.3, does not tell it (`restored-before-an-untold-move`).
 
 **An independent check of the fix reports:** "Its script showed no older serial in 8 restores. I did not vary it."

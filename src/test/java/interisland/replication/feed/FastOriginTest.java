@@ -17,9 +17,9 @@ class FastOriginTest {
   private static final long SILENT_MS = 600_000;
 
   private final Archipelago sea = new Archipelago("earth-mars");
-  private final Island earth = sea.found("earth");
 
-  FastOriginTest() {
+  private Island earth(int format) {
+    Island earth = sea.found("earth", format);
     var _ = earth.addPartials();
     earth.clockErrorMs = 3_600_000;
     long confirmedAt = sea.now() + earth.clockErrorMs - SILENT_MS;
@@ -29,25 +29,36 @@ class FastOriginTest {
             earth.ledger.create(
                 Archipelago.zone("shop.earth.", 3, 1), info, earth.replica.state.epoch()));
     sea.run(5000);
+    return earth;
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFollowedZoneIsAsOldAsAtItsOrigin(boolean whole) {
+    earth(4);
     assertThat(ageAtANewReplica(whole)).isBetween(SILENT_MS, SILENT_MS + 90_000);
   }
 
   @Test
   void aMissDoesNotFreshenItOnceTheClockIsSetRight() {
-    earth.clockErrorMs = 0;
+    earth(4).clockErrorMs = 0;
     assertThat(ageAtANewReplica(false)).isGreaterThan(SILENT_MS);
   }
 
   @Test
   @KnownBug("copy-after-a-corrected-clock")
   void norDoesACopyBeforeThePrimaryIsNextChecked() {
-    earth.clockErrorMs = 0;
+    earth(4).clockErrorMs = 0;
     assertThat(ageAtANewReplica(true)).as("copy-after-a-corrected-clock").isGreaterThan(SILENT_MS);
+  }
+
+  @Test
+  @KnownBug("corrected-clock-of-older-origin")
+  void norDoesAMissAtAnOriginInFormat3() {
+    earth(3).clockErrorMs = 0;
+    assertThat(ageAtANewReplica(false))
+        .as("corrected-clock-of-older-origin")
+        .isGreaterThan(SILENT_MS);
   }
 
   private long ageAtANewReplica(boolean whole) {

@@ -138,6 +138,30 @@ class MoveTest {
         .isEqualTo(Answer.Status.MISS);
   }
 
+  @Test
+  @KnownBug("restored-before-an-untold-move")
+  void norDoesOneWhoseOldOriginIsInFormat3() {
+    Move move = new Move(THROUGH_HUB, 3, 4);
+    move.take(List.of(Step.EARTH_HEARS));
+    requireNoOldCopyAfterRestore(move);
+  }
+
+  @Test
+  @KnownBug("restored-before-an-untold-move")
+  void norDoesOneWhoseOldOriginHasNotHeard() {
+    Move move = new Move(THROUGH_HUB, 4, 4);
+    move.take(List.of(Step.LUNA_HEARS, Step.LUNA_ADDS));
+    requireNoOldCopyAfterRestore(move);
+  }
+
+  private static void requireNoOldCopyAfterRestore(Move move) {
+    move.mars.restore();
+    move.sea.run(200_000);
+    assertThat(move.answer(move.mars).status())
+        .as("restored-before-an-untold-move")
+        .isEqualTo(Answer.Status.MISS);
+  }
+
   /** A node that restarted between the two entries would otherwise differ from the others. */
   @Test
   void aSuffixThatComesBackLeavesNoWorkForTheNextLogEntry() {
