@@ -12,4 +12,4 @@
 
 **Cost.** The new origin learns those names too, and each takes one of its patterns. A move reads the list of removed zones.
 
-**Not covered.** A new origin that was last heard in format 3 is still not told, as it could not read the message (`hidden-moved-to-older-island`, in `OlderIslandsTest`).
+**Not covered.** A new origin that was last heard in format 3 is still not told, as it could not read the message (`hidden-moved-to-older-island`, in `OlderIslandsTest`). Nor does an old origin in format 3 tell (`hidden-moved-from-older-island`, in `HiddenAtOlderIslandTest`).
