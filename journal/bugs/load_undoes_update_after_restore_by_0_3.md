@@ -1,11 +1,13 @@
-# A load undoes updates on an island that 0.3.0 had restored
+# A load undid updates on an island that 0.3.0 had restored
 
-**Promise.** docs/guide/administration.md, line 22: a file with a newer serial is refused "as after a restore".
-**Harm.** A zone came with `form`, and the island was restored under 0.3.0 and then upgraded. `zone load` of the old file deletes the updates from before the restore, with no `--force`. By reading, the removal in a move is unguarded too.
-**Cause.** FiledVersions.java:107 knows a restore only by `RestoredSerials`, which 0.3.0 does not store.
-**Repeats.** Every run on main. The control passes, and so does a backup of 0.3.0 that main restores.
-**Old.** 455922ac has it too. 8ae2c148 leaves it.
-**To try.** Take a zone with no row for one in no file if it began before format 4. Or list it as a limit.
-The script needs RELEASED to name a built 0.3.0, which checks/known/run does not set.
+`load_undoes_update_after_restore_by_0_3`. An independent check of the fixes found it.
 
-An independent check of the fixes found this. It is open, and its script is `checks/known/load_undoes_update_after_restore_by_0_3.py`.
+**How it showed.** An island was restored under 0.3.0 and then upgraded. `zone load` of a zone's first file, with a newer serial, deleted the updates from before the restore with no `--force`.
+
+**Cause.** The upgrade to format 4 took each zone's first version for its file. A restore folds all earlier updates into that version.
+
+**Fix.** `FiledVersions.beginAtUpgrade`. Every release adds a restore's leap to a stored sum. If that is not zero at the upgrade, no zone counts as in a file. This also guards the removal in a move.
+
+**Test.** `FiledVersionsTest.aZoneThatWasRestoredBeforeFormat4IsInNoFile`.
+
+**Cost.** On an island that an earlier version restored or rebuilt, each zone's first load after the upgrade needs a fresh export or `--force`, even if the zone was added later.

@@ -74,6 +74,14 @@ public final class FiledVersions {
     put(zone.apex(), new Row(zone.head().epoch(), sequence, NONE, loads));
   }
 
+  /**
+   * An earlier format tells of a restore only by its leap, and not which zones it folded updates
+   * into. So after one, no zone's first version counts as its file.
+   */
+  void beginAtUpgrade(Zone zone) {
+    begin(zone, Endings.leaps(replica.store()) > 0 ? NONE : 0);
+  }
+
   void note(Zone zone, Filed filed) {
     Head head = zone.head();
     if (filed.epoch() == head.epoch() && filed.sequence() <= head.sequence()) {

@@ -119,7 +119,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     if (format == 4) {
       for (Zone zone : replica.zones().snapshot().all()) {
         if (SerialGuard.isNumberedBy(replica.island(), zone)) {
-          filed.begin(zone, 0);
+          filed.beginAtUpgrade(zone);
         }
       }
     }
