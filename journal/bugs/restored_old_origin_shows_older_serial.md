@@ -7,7 +7,7 @@
 **Cause.** A neighbour tells only the serials of zones whose origin is the restored island, and a ceded zone is served whatever its heir's serial.
 
 **Fix.** `LapsedZones`. From format 4 an own zone is withheld if the backup has it as moved, or once the island hears of a move that was ordered before the restore. A leap would only have shown dead records under a newer serial.
-The alarm is `moved-before-restore`. The hold ends with `zone remove`, `rewind` or the suffix's return. A told serial still moves the zone meanwhile, in case it returns.
+The alarm is `moved-before-restore`. The hold ends with `zone remove` or `rewind`, and [not with the suffix's return](undone_move_after_restore_shows_older_serial.md). A told serial still moves the zone meanwhile, in case it is rewound.
 
 **Test.** `EarlierLifeTest.aZoneThatMovedAwayBeforeTheRestoreMisses`, and `oneThatMovesAwayAfterItIsServed` for the zone that must not be held.
 

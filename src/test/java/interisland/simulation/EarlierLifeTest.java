@@ -625,7 +625,12 @@ class EarlierLifeTest {
     switch (cure) {
       case "remove" -> order("earth", new OwnZoneCommand.Remove(SHOP));
       case "rewind" -> order("earth", new Rewind(ALL));
-      default -> giveMars(false);
+      default -> {
+        giveMars(false);
+        world.run(20_000);
+        assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
+        order("earth", new Rewind(ALL));
+      }
     }
     world.run(20_000);
     assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
@@ -635,9 +640,59 @@ class EarlierLifeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itStillMissesWhenItsSuffixReturnsUntilItIsAddedAgain(boolean restoredAgain) {
+    restore(backUpAndShowShopAtMarsSerial());
+
+    giveMars(false);
+    world.run(20_000);
+    if (restoredAgain) {
+      restore(backUp());
+    }
+    assertThat(shownSerialsOfShop()).isEmpty();
+    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    add(SHOP, 5000);
+    order("mars", new OwnZoneCommand.Remove(SHOP));
+    order("mars", new FeedCommand.Adopt("earth"));
+    world.run(40_000);
+    assertThat(shownSerialsOfShop()).singleElement().matches(serial -> serial > 5000);
+    assertThat(Serials.of(gateway("mars").fence().latest().zones().get(SHOP).soa()))
+        .isEqualTo(serialOf(SHOP));
+    assertThat(alarms("earth")).isEmpty();
+  }
+
   @Test
   @KnownBug("move-unheard-after-restore")
   void aZoneThatMovedAwayShowsNoOlderSerialBeforeTheMoveIsHeard() {
+    Path backup = backUpAndShowShopAtMarsSerial();
+
+    world.space.cutOff("earth", true);
+    restore(backup);
+
+    assertThat(shownSerialsOfShop())
+        .as("move-unheard-after-restore")
+        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+  }
+
+  @Test
+  @KnownBug("move-unheard-after-restore")
+  void norIfItsSuffixReturnsBeforeThat() {
+    Path backup = backUpAndShowShopAtMarsSerial();
+    giveMars(false);
+    world.run(20_000);
+
+    restore(backup);
+
+    assertThat(shownSerialsOfShop())
+        .as("move-unheard-after-restore")
+        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+  }
+
+  /** The backup is from before the zone moved to Mars. */
+  private Path backUpAndShowShopAtMarsSerial() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path backup = backUp();
@@ -649,13 +704,7 @@ class EarlierLifeTest {
     order("earth", new FeedCommand.Subscribe(List.of(ZonePattern.of("shop.earth."))));
     world.run(20_000);
     assertThat(shownSerialsOfShop()).containsExactly(5000);
-
-    world.space.cutOff("earth", true);
-    restore(backup);
-
-    assertThat(shownSerialsOfShop())
-        .as("move-unheard-after-restore")
-        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+    return backup;
   }
 
   @Test

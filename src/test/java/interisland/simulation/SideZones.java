@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -200,6 +201,13 @@ final class SideZones {
         rewound.add(new Replica(site, apex));
         order(site, new Rewind(List.of(new ZonePattern(apex))));
       }
+    }
+  }
+
+  /** Answers `moved-before-restore` at an island whose suffix has come back. */
+  void rewindIfLapsed(Site site, Name apex) {
+    if (island(site).filter(island -> LapsedZones.has(island.state().store(), apex)).isPresent()) {
+      order(site, new Rewind(List.of(new ZonePattern(apex))));
     }
   }
 

@@ -205,7 +205,9 @@ public record Restoration(
     RestoredSerials.note(
         made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
     Claim claim = made.state().zones().snapshot().claim(zone.apex());
-    if (claim == null || !claim.island().equals(island)) {
+    if (claim == null
+        || !claim.island().equals(island)
+        || LapsedZones.has(made.state().store(), zone.apex())) {
       LapsedZones.hold(made.state(), zone.apex());
     }
     return new Renewed(zone.apex(), serial(zone), next);

@@ -8,8 +8,8 @@ import interisland.zone.Zone;
 
 /**
  * The own zones that had moved away before a restore brought them back. The island may have shown
- * the new origin's zone since the backup, so each is held back until it is removed, rewound or ours
- * again. They are noted from format 4.
+ * the new origin's zone since the backup, so each is held back until it is removed or rewound, even
+ * if its suffix comes back: nobody tells how far those serials got. They are noted from format 4.
  */
 public final class LapsedZones {
   private LapsedZones() {}
@@ -23,15 +23,6 @@ public final class LapsedZones {
         && RestoredSerials.of(replica, apex).first() != null) {
       replica.store().put(key(apex), new byte[0]);
       replica.zones().setInfo(apex, zone.info().withWithheld(true));
-    }
-  }
-
-  /** For an own zone whose suffix has come back. */
-  public static void release(Replica replica, Name apex) {
-    Zone zone = replica.zones().snapshot().get(apex);
-    if (zone != null && has(replica.store(), apex)) {
-      end(replica.store(), apex);
-      replica.zones().setInfo(apex, zone.info().withWithheld(false));
     }
   }
 

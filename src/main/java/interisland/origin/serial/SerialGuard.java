@@ -269,7 +269,8 @@ public final class SerialGuard implements StateModule<Rewind> {
               LAPSED_ALARM,
               replica.island(),
               ("%d zone(s), among them %s, moved away before this island was restored, so their names miss."
-                      + " `zone remove` each once its new island has it. `interisland rewind %2$s` shows one as it is")
+                      + " `zone remove` each once its new island has it. If its suffix has come back, then `zone add` that island's export."
+                      + " `interisland rewind %2$s` shows one as it is, which is right if no other island ever had it")
                   .formatted(lapsed.size(), lapsed.first()));
     }
     if (heldBack.isEmpty()) {

@@ -94,11 +94,6 @@ final class Moves {
 
   /** A restored island hears again of moves that its backup lacks. */
   private void holdLapsed(NavigableSet<Name> before) {
-    for (Name apex : before) {
-      if (!ceded.contains(apex)) {
-        LapsedZones.release(context.replica(), apex);
-      }
-    }
     for (Name apex : ceded) {
       long ordered = orderedAt(apex);
       if (!before.contains(apex) && ordered != 0 && ordered <= registry.settings.restoredAt) {
