@@ -1,10 +1,15 @@
-# After a restore, `zone remove` orders a load that undoes the new island's changes
+# After a restore, `zone remove` ordered a load that undid the new island's changes
 
-**Promise.** docs/guide/administration.md, "Moving a zone", step 4.
-**Harm.** Earth is restored between steps 3 and 4, from a backup made after the export. The refusal says that the zone "has taken updates since it was last exported", though it never took one, and to load a new export at Luna. That export has the leap in its serial, so Luna takes it without `--force`, and loses what it had loaded since the move. 8ae2c148 put the same advice into the guide.
-**Cause.** FiledVersions.java:111 drops the row of an earlier epoch, and FileGuard.java:87 has one message for both cases.
-**Repeats.** Every run on main. The control passes.
-**Old.** 455922ac has it too. By reading, 22c12fd3 had blocked the export, and 8ae2c148 allows it again.
-**To try.** Carry "is in a file" over a restore. Or say that the island was restored, and to compare with `zone load --dry-run` first.
+`removal_after_restore_orders_a_harmful_load`. An independent check of the fixes found it.
 
-An independent check of the fixes found this. It is open, and its script is `checks/known/removal_after_restore_orders_a_harmful_load.py`.
+**How it showed.** Earth was restored between steps 3 and 4 of a move. `zone remove` said that the zone had taken updates, though it had not, and to load a new export at Luna. That export had the leap in its serial, so Luna took it without `--force`, and lost what it had loaded since the move. The guide gave the same advice.
+
+**Cause.** The refusal assumed that the new island had changed nothing, which the old island cannot know. That was as wrong without a restore, if the new island had begun from an early export.
+
+**Fix.** The refusal and the guide no longer order a load. They say to compare with `zone load --dry-run`, and to put what is missing into an export of the new island's own. The refusal names a restore as a cause. It is the advice that changed: a load still replaces what earlier loads brought, as it is meant to.
+
+**Test.** `KeptUpdatesIT.aRemovalAfterARestoreAdvisesNoLoadOverWhatTheNewIslandHasLoaded` checks the advice and follows it. The script knows the old advice only by its words, so its passing shows less.
+
+**Cost.** None.
+
+**An option that lost.** A restore could carry over that the zone is in a file. That does nothing for a backup from before the export, which needs the right advice anyway. It would also let a move end on a file whose serial lacks the leap.

@@ -80,25 +80,31 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
 
   /** Refuses to remove a zone that has moved, unless a file has its last update. */
   void checkRemoval(Name apex) {
-    String heir = orders.read(() -> heirWithoutLastVersion(apex)).orElse(null);
-    if (heir != null) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          ("%s has moved to %s, and has taken updates since it was last exported here."
-                  + " First `zone export` it and load that file there, or discard them with --force")
-              .formatted(apex, heir));
+    String objection = orders.read(() -> objectionToRemoval(apex)).orElse(null);
+    if (objection != null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, objection + ". Or discard this copy with --force");
     }
   }
 
-  private Optional<String> heirWithoutLastVersion(Name apex) {
+  private Optional<String> objectionToRemoval(Name apex) {
     Zone zone = orders.replica().zones().snapshot().get(apex);
-    if (orders.replica().knownFormat() < 4
-        || zone == null
-        || !isOwn(zone)
-        || filed.isInAFile(zone)) {
+    if (zone == null || !notes(zone) || filed.isInAFile(zone)) {
       return Optional.empty();
     }
-    return heir(zone);
+    String heir = heir(zone).orElse(null);
+    if (heir != null) {
+      return Optional.of(
+          ("%s has moved to %s, and it has changed or this island was restored since it was last exported here."
+                  + " First `zone export` it, and `zone add` that file if %2$s lacks the zone."
+                  + " If %2$s has it, a load could undo its changes: compare with `zone load --dry-run`,"
+                  + " and put what is missing into an export made there")
+              .formatted(apex, heir));
+    }
+    return LapsedZones.has(orders.replica().store(), apex)
+        ? Optional.of(
+            apex
+                + " had moved away before this island was restored, and the other island may lack some of it. First `zone export` it")
+        : Optional.empty();
   }
 
   private Optional<String> heir(Zone zone) {

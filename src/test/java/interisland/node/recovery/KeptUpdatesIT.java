@@ -1,5 +1,6 @@
 package interisland.node.recovery;
 
+import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.RunningLab;
@@ -102,12 +103,7 @@ class KeptUpdatesIT {
     try (Drill drill = Drill.up("restore-in-move", 1, 1)) {
       RunningLab lab = drill.lab();
       drill.add("earth-1", "new.library.earth.");
-      String entry =
-          lab.command("party", "export", "tharsis", "--island=earth")
-              .ok()
-              .replace("[\"tharsis.\"]", "[\"tharsis.\", \"library.earth.\"]");
-      Path moved = Files.writeString(drill.file("party.toml"), entry);
-      lab.command("party", "add", moved, "--island=earth").ok();
+      moveLibrary(drill);
       restore(drill);
 
       assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
@@ -115,6 +111,53 @@ class KeptUpdatesIT {
       assertThat(lab.command("zone", "export", "library.earth.", "--island=earth").ok())
           .contains("new.library.earth.");
       lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
+    }
+  }
+
+  @Test
+  void aRemovalAfterARestoreAdvisesNoLoadOverWhatTheNewIslandHasLoaded() throws Exception {
+    try (Drill drill = Drill.up("restore-late-in-move", 1, 1)) {
+      RunningLab lab = drill.lab();
+      moveLibrary(drill);
+      String export = lab.command("zone", "export", "library.earth.", "--island=earth").ok();
+      Path file = Files.writeString(drill.file("library"), export);
+      eventually(() -> lab.command("zone", "add", file, "--island=tharsis").ok());
+      Files.writeString(file, export + "new.library.earth. 60 TXT new\n");
+      lab.command("zone", "load", file, "--island=tharsis").ok();
+      restore(drill);
+
+      assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
+          .contains("this island was restored", "`zone load --dry-run`", "an export made there")
+          .doesNotContain("load that file");
+      Files.writeString(
+          file, lab.command("zone", "export", "library.earth.", "--island=earth").ok());
+      assertThat(lab.command("zone", "load", file, "--dry-run", "--island=tharsis").ok())
+          .contains("- new.library.earth.");
+      lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
+      assertThat(lab.command("zone", "export", "library.earth.", "--island=tharsis").ok())
+          .contains("new.library.earth.");
+    }
+  }
+
+  @Test
+  void aZoneThatIsHeldBackThoughItsSuffixHasReturnedIsGuardedToo() throws Exception {
+    try (Drill drill = Drill.up("restore-in-undone-move", 1, 1)) {
+      RunningLab lab = drill.lab();
+      String entry = lab.command("party", "export", "tharsis", "--island=earth").ok();
+      drill.add("earth-1", "new.library.earth.");
+      moveLibrary(drill);
+      restore(drill);
+      lab.command(
+              "party", "add", Files.writeString(drill.file("back.toml"), entry), "--island=earth")
+          .ok();
+
+      assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
+          .contains("had moved away before this island was restored");
+      String export = lab.command("zone", "export", "library.earth.", "--island=earth").ok();
+      lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
+      lab.command("zone", "add", Files.writeString(drill.file("library"), export), "--island=earth")
+          .ok();
+      assertThat(drill.outcome("earth-1", "new.library.earth.")).isEqualTo("ok");
     }
   }
 
@@ -132,6 +175,17 @@ class KeptUpdatesIT {
           .contains("no longer goes back to its last load");
       assertThat(drill.outcome("earth-1", "laptop.earth.")).isEqualTo("ok");
     }
+  }
+
+  private static void moveLibrary(Drill drill) throws Exception {
+    String entry =
+        drill
+            .lab()
+            .command("party", "export", "tharsis", "--island=earth")
+            .ok()
+            .replace("[\"tharsis.\"]", "[\"tharsis.\", \"library.earth.\"]");
+    Path moved = Files.writeString(drill.file("party.toml"), entry);
+    drill.lab().command("party", "add", moved, "--island=earth").ok();
   }
 
   private static void restore(Drill drill) throws Exception {
