@@ -206,9 +206,10 @@ final class SideZones {
 
   /** Answers `moved-before-restore` at an island whose suffix has come back. */
   void rewindIfLapsed(Site site, Name apex) {
-    if (island(site).filter(island -> LapsedZones.has(island.state().store(), apex)).isPresent()) {
-      order(site, new Rewind(List.of(new ZonePattern(apex))));
-    }
+    site.leader()
+        .filter(Machine::serves)
+        .filter(leader -> LapsedZones.has(leader.gateway().island().state().store(), apex))
+        .ifPresent(leader -> order(leader, new Rewind(List.of(new ZonePattern(apex))), () -> {}));
   }
 
   /**
