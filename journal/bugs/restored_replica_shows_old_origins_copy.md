@@ -17,6 +17,7 @@ The numbers are not signed, which lets a hub withhold a zone, as it could before
 **Cost.** A few bytes in each heartbeat while a move is unfinished.
 
 **What is open.** The old origin still answers requests for single names, and its reply confirms a restored partial replica (`restored-partial-of-a-moved-zone`, in the same class).
+Two fixes were weighed by reading, and neither was tried. The restored island could check a reply against `CededListings`, but a reply can overtake the list. The old origin could hold all requests for a ceded zone, which changes every move for the sake of this one.
 An old origin that has not heard of the move has nothing to tell, and one at 0.3, or a hub at 0.3, does not tell it.
 
 **An independent check of the fix reports:** "Its script showed no older serial in 8 restores. I did not vary it."

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -118,14 +117,13 @@ class BusyMoveTest {
   }
 
   @Test
-  @KnownBug("foreign-zone-after-move")
   void norDoesOneThatOvertakesTheFirstAnswers() {
     preloadFor(25_000);
     assertThat(mars.zone(FARM).size()).isZero();
 
     moveWhileAChangeCrosses();
 
-    assertThat(mars.alarms()).as("foreign-zone-after-move").isEmpty();
+    assertThat(mars.alarms()).isEmpty();
   }
 
   /** The requests take 20 s, and so do the late replies. */
