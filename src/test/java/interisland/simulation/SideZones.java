@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -201,6 +202,14 @@ final class SideZones {
         order(site, new Rewind(List.of(new ZonePattern(apex))));
       }
     }
+  }
+
+  /** Answers `moved-before-restore` at an island whose suffix has come back. */
+  void rewindIfLapsed(Site site, Name apex) {
+    site.leader()
+        .filter(Machine::serves)
+        .filter(leader -> LapsedZones.has(leader.gateway().island().state().store(), apex))
+        .ifPresent(leader -> order(leader, new Rewind(List.of(new ZonePattern(apex))), () -> {}));
   }
 
   /**
