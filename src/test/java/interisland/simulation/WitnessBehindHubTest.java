@@ -15,9 +15,12 @@ import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Earth's backup names Ceres as a subscriber, which now follows Earth only through the hub. */
 class WitnessBehindHubTest {
@@ -49,6 +52,31 @@ class WitnessBehindHubTest {
     reconnect();
     assertThat(machine("earth").gateway().island().feeds().status().hidden())
         .containsExactlyInAnyOrder(ZonePattern.of("vault.earth."), ZonePattern.of("later.earth."));
+  }
+
+  /** The note of the first restore waits at the hub, and reaches Ceres while Earth is lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soItDoesAfterRestoresThatHidOtherZones(int restores) {
+    Path backup = backUp();
+    order("earth", new FeedCommand.Hide(List.of(ZonePattern.of("vault.earth."))));
+    world.run(10_000);
+    List<ZonePattern> hidden = new ArrayList<>(List.of(ZonePattern.of("vault.earth.")));
+    for (int i = 0; i < restores; i++) {
+      restoreBehindTheHub(backup);
+      hidden.add(ZonePattern.of("later" + i + ".earth."));
+      order("earth", new FeedCommand.Hide(List.of(hidden.getLast())));
+      world.space.cutOff("ceres", true);
+      world.space.cutOff("earth", false);
+      world.run(600_000);
+      world.space.cutOff("earth", true);
+      world.space.cutOff("ceres", false);
+      world.run(600_000);
+    }
+    restoreBehindTheHub(backup);
+    reconnect();
+    assertThat(machine("earth").gateway().island().feeds().status().hidden())
+        .containsExactlyInAnyOrderElementsOf(hidden);
   }
 
   @Test

@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Zone;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -146,7 +147,15 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     Control.@Nullable Note note;
 
-    /** Whether the origin may have been restored, and is yet to be sent that note. */
+    /** The last note that was held of each of its other epochs, newest first. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<Control.Note> earlierNotes = new ArrayList<>();
+
+    /** Of our own feed: the start of a hash of each note of an earlier epoch that came back. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Long> notesReturned = new TreeSet<>();
+
+    /** Whether the origin may have been restored, and is yet to be sent its notes. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean owesNote;
 

@@ -1,9 +1,11 @@
 package interisland.replication.feed;
 
+import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +17,9 @@ import java.util.stream.Stream;
 
 /**
  * Follows up changes to the hidden patterns, and keeps them through a restore. From format 4, every
- * island that follows our feed holds our latest {@link HidingNote}, and sends it back when it hears
- * that we were restored. Until the first of them is heard, no own zone leaves the island. It runs
- * only while a command is applied.
+ * island that follows our feed holds our latest {@link HidingNote} of each epoch, and sends them
+ * back when it hears that we were restored. Until the first of them is heard, no own zone leaves
+ * the island. It runs only while a command is applied.
  */
 final class Hiding {
   /**
@@ -149,6 +151,21 @@ final class Hiding {
     return announce(before);
   }
 
+  /**
+   * A note of an earlier epoch comes back at every opening. It counts once, since it can outlast
+   * our record of what was published after it.
+   */
+  void returned(Control.Note note) {
+    byte[] sealed = note.sealed();
+    boolean earlier =
+        note.epoch() != context.replica().epoch()
+            && HidingNote.open(sealed, secret.get()).isPresent();
+    long check = ByteBuffer.wrap(Sha256.of(sealed)).getLong();
+    if (!earlier || registry.get().own().state.notesReturned.add(check)) {
+      var _ = recall(sealed);
+    }
+  }
+
   /** Hides the zones that have moved here and were hidden. */
   void followMoves() {
     Registry.Settings settings = registry.get().settings;
@@ -236,10 +253,10 @@ final class Hiding {
     }
   }
 
+  /** The newest goes first, as it may have published what an earlier one hides. */
   private void giveBack(Feed feed) {
-    if (feed.state.note != null) {
-      context.send(feed.origin, new Control(feed.origin, 0, feed.state.note));
-    }
+    Stream.concat(Stream.ofNullable(feed.state.note), feed.state.earlierNotes.stream())
+        .forEach(note -> context.send(feed.origin, new Control(feed.origin, 0, note)));
   }
 
   /** Asks the witnesses, ends the doubt if none is awaited any more, and says whether it has. */
@@ -263,18 +280,22 @@ final class Hiding {
   }
 
   /**
-   * Keeps an origin's note that the upstream has sent. Through a hub, a restored origin's new note
-   * can overtake its question, so the one from before goes back first.
+   * Keeps an origin's note that the upstream has sent. A restored origin may have written it
+   * without the orders of the note before, so that one is kept too. Behind a hub it goes back at
+   * once, as the origin asks only the subscribers that its backup names.
    */
   void hold(Feed feed, Control.Note note) {
     Control.Note held = feed.state.note;
-    if (held == null || note.time() > held.time()) {
-      if (held != null
-          && held.epoch() != note.epoch()
-          && !feed.origin.equals(feed.state.upstream)) {
+    if (held != null && note.time() <= held.time()) {
+      return;
+    }
+    feed.state.note = note;
+    if (held != null && held.epoch() != note.epoch()) {
+      feed.state.earlierNotes.removeIf(earlier -> earlier.epoch() == held.epoch());
+      feed.state.earlierNotes.addFirst(held);
+      if (!feed.origin.equals(feed.state.upstream)) {
         giveBack(feed);
       }
-      feed.state.note = note;
     }
   }
 

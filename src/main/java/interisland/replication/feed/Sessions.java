@@ -177,7 +177,7 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
-      case Control.Note note when origin.equals(context.island()) -> hiding.recall(note.sealed());
+      case Control.Note note when origin.equals(context.island()) -> hiding.returned(note);
       case Control.Note note -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {

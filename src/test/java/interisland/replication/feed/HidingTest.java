@@ -16,6 +16,7 @@ import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +109,47 @@ class HidingTest {
     third.order(new FeedCommand.Recall(older));
 
     assertThat(third.feeds.status().hidden()).containsAll(MEDICAL).containsAll(VAULT);
+  }
+
+  @Test
+  void aNoteOfAnEarlierEpochHidesNothingThatALaterOnePublished() {
+    Island mars = sea.found("mars", "earth.");
+    earth.order(new FeedCommand.Hide(MEDICAL));
+    publishAfterARestore();
+    mars.restart();
+
+    Island rebuilt = sea.found("earth");
+    sea.run(70_000);
+    assertThat(rebuilt.feeds.status().hidden()).isEqualTo(VAULT);
+  }
+
+  @Test
+  void aNoteOfAnEarlierEpochHidesNothingOnceItsPublicationIsForgotten() {
+    sea.found("mars", "earth.");
+    earth.order(new FeedCommand.Hide(MEDICAL));
+    publishAfterARestore();
+    earth.order(new FeedCommand.Publish(VAULT));
+    List<ZonePattern> many =
+        IntStream.range(0, Choice.MAX_PATTERNS)
+            .mapToObj(i -> ZonePattern.of("z" + i + ".earth."))
+            .toList();
+    earth.order(new FeedCommand.Hide(many));
+    earth.order(new FeedCommand.Publish(many));
+    sea.run(70_000);
+
+    earth.restart();
+    earth.restore();
+    sea.run(70_000);
+    assertThat(earth.feeds.status().hidden()).isEmpty();
+  }
+
+  private void publishAfterARestore() {
+    sea.run(70_000);
+    earth.restore();
+    sea.run(70_000);
+    earth.order(new FeedCommand.Publish(MEDICAL));
+    earth.order(new FeedCommand.Hide(VAULT));
+    sea.run(70_000);
   }
 
   @Test
