@@ -10,7 +10,7 @@ import interisland.zone.lookup.Lookup;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
-/** Open bugs that last while another island is in format 3. Each test asserts what is right. */
+/** What is right while another island is in format 3, and the open bugs that last so long. */
 class OlderIslandsTest {
   @Test
   @KnownBug("hidden-fork-behind-older-hub")
@@ -49,6 +49,48 @@ class OlderIslandsTest {
     assertThat(status(sea, mars, "host1.medical.earth"))
         .as("hidden-moved-to-older-island")
         .isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  void aZoneThatItsOriginForgotIsKeptBehindAnOlderHub() {
+    assertThat(forget(0)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @KnownBug("forgotten_zone_is_dropped_behind_old_hub")
+  void soItIsIfItsNumberWasGivenOutAgainAndHasGone() {
+    assertThat(forget(1)).as("forgotten_zone_is_dropped_behind_old_hub").isEqualTo(Status.OK);
+  }
+
+  @Test
+  void oneThatItHidesIsDropped() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island ceres = holdBehindAnOlderHub(sea);
+    sea.islands.get("earth").order(new FeedCommand.Hide(Archipelago.patterns("lost.earth.")));
+    sea.run(130_000);
+    assertThat(ceres.zone("lost.earth")).isNull();
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  private static Status forget(int zonesAddedAndRemoved) {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island ceres = holdBehindAnOlderHub(sea);
+    Island back = sea.rollBack("earth");
+    for (int i = 0; i < zonesAddedAndRemoved; i++) {
+      back.add("other.earth", 3);
+      back.replica.entry(() -> back.remove(Name.of("other.earth")));
+    }
+    sea.run(260_000);
+    return status(sea, ceres, "host1.lost.earth");
+  }
+
+  private static Island holdBehindAnOlderHub(Archipelago sea) {
+    Island earth = sea.found("earth");
+    sea.found("hub", 3);
+    Island ceres = sea.found("ceres", "*.earth.");
+    earth.add("lost.earth", 3);
+    sea.awaitEqual("lost.earth", earth, ceres);
+    return ceres;
   }
 
   private static Status status(Archipelago sea, Island island, String host) {
