@@ -127,7 +127,7 @@ record Control(String origin, long session, Body body, Evidence evidence) {
   /**
    * From their old island, in no session: it has named every zone that it hid under them.
    *
-   * @param unheard the islands that had them earlier, whose word it still lacks
+   * @param unheard the islands that had them earlier, whose word it still lacks, or had them next
    */
   record Ceded(List<ZonePattern> suffixes, List<Former> unheard) implements Body {}
 

@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.dns.Name;
@@ -7,6 +9,7 @@ import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
 import interisland.zone.Claim;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +21,12 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a zone hidden when its suffix changes hands. The old origin names its hidden zones to the
- * new one, and the earlier islands that it has not heard itself. The new one takes that only of
- * zones that have come to it from or through that island. Either may hear of the move first. It
- * acts from format 4, while a command is applied.
+ * new one, the earlier islands that it has not heard itself, and any that came between the two. The
+ * new one takes that only of zones that have come to it from or through that island. Either may
+ * hear of the move first. It acts from format 4, while a command is applied.
  */
 record HiddenMoves(Context context, Registry registry) {
   /** A suffix that came to us from this island, perhaps by way of others. */
@@ -52,6 +54,10 @@ record HiddenMoves(Context context, Registry registry) {
     /** The suffixes that are nobody's, each with the island that had it last. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<Control.Former> vacant = new ArrayList<>();
+
+    /** The suffixes that have left us and not come back, each with the island that had it next. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<Control.Former> heirs = new ArrayList<>();
   }
 
   private State state() {
@@ -71,6 +77,7 @@ record HiddenMoves(Context context, Registry registry) {
     if (registry.settings.hiddenMoves != null) {
       state().vacant.forEach(former -> owners.put(former.suffix(), former.island()));
       state().vacant.clear();
+      state().heirs.removeIf(heir -> isOurs(heir.suffix()));
     }
     before.forEach(claim -> owners.put(claim.suffix(), claim.island()));
     NavigableSet<Name> suffixes = new TreeSet<>(owners.keySet());
@@ -84,8 +91,10 @@ record HiddenMoves(Context context, Registry registry) {
         state().gains.removeIf(gain -> gain.suffix.equals(suffix));
         state().gains.add(new Gain(suffix, old, context.replica().time()));
         registry.vetting.gained(suffix, suffixes, old);
-      } else if (self.equals(old)) {
-        cede(registry.topology().owner(suffix), suffix);
+      } else if (self.equals(old) && !isOurs(suffix)) {
+        String heir = requireNonNull(registry.topology().owner(suffix));
+        state().heirs.add(new Control.Former(suffix, heir));
+        cede(heir, suffix);
       }
     }
     NavigableSet<Name> apexes = new TreeSet<>(registry.moves.ceded);
@@ -114,11 +123,9 @@ record HiddenMoves(Context context, Registry registry) {
     }
   }
 
-  private void cede(@Nullable String heir, Name suffix) {
-    if (heir != null && !heir.equals(context.island())) {
-      var _ = untold(heir);
-      state().ceded.computeIfAbsent(heir, _ -> new TreeSet<>()).add(suffix);
-    }
+  private void cede(String heir, Name suffix) {
+    var _ = untold(heir);
+    state().ceded.computeIfAbsent(heir, _ -> new TreeSet<>()).add(suffix);
   }
 
   /** Tells an island again what we hid under those of these suffixes that are its own here. */
@@ -240,9 +247,26 @@ record HiddenMoves(Context context, Registry registry) {
     return new Control.Ceded(
         suffixes.stream().map(ZonePattern::new).toList(),
         suffixes.stream()
-            .flatMap(each -> registry.vetting.unheard(each, heir))
+            .flatMap(each -> Stream.concat(registry.vetting.unheard(each, heir), next(each, heir)))
             .distinct()
             .toList());
+  }
+
+  /**
+   * The islands that had a suffix, or a part of it, straight after us. Its owner does not know of
+   * them if it has heard two moves as one.
+   */
+  private Stream<Control.Former> next(Name suffix, String owner) {
+    Stream<Control.Former> whole =
+        state().heirs.stream()
+            .filter(heir -> suffix.isWithin(heir.suffix()))
+            .max(Comparator.comparingInt(heir -> heir.suffix().length()))
+            .map(heir -> new Control.Former(suffix, heir.island()))
+            .stream();
+    return Stream.concat(
+            whole, state().heirs.stream().filter(heir -> heir.suffix().isWithin(suffix)))
+        .filter(heir -> !heir.island().equals(owner))
+        .filter(heir -> owner.equals(registry.topology().owner(heir.suffix())));
   }
 
   private void name(String heir, List<Name> apexes) {

@@ -127,12 +127,20 @@ class EarlierIslandsTest {
   }
 
   @Test
-  @KnownBug("hidden-moved-to-a-new-island")
-  void anIslandJoinsWithTheSuffixOfOneThatHasNoneAboveIt() {
+  void anIslandJoinsWithASuffixThatTheOneAboveHadGivenToAnother() {
     Island io = sea.found("io");
     move(SUFFIX, "io");
     io.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
-    join().add(VAULT, 3);
+    Island luna = join();
+    requireHidden(luna);
+    sea.awaitEqual(OPEN, luna, mars);
+  }
+
+  @Test
+  @KnownBug("hidden-moved-to-a-new-island")
+  void anIslandJoinsWithTheSuffixOfOneThatHasNoneAboveIt() {
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    join("earth.").add(VAULT, 3);
     sea.run(260_000);
     assertThat(atMars(VAULT)).as("hidden-moved-to-a-new-island").isNotEqualTo(Status.OK);
   }
@@ -149,19 +157,46 @@ class EarlierIslandsTest {
     assertThat(atMars(VAULT)).as("formed-with-a-vacant-suffix").isNotEqualTo(Status.OK);
   }
 
-  @Test
-  @KnownBug("two-moves-heard-as-one")
-  void theLastIslandNeverHearsOfTheSecond() {
+  @ParameterizedTest
+  @ValueSource(strings = {SUFFIX, VAULT, "earth."})
+  void theLastIslandNeverHearsOfTheSecond(String first) {
     Island luna = sea.found("luna");
     Island io = sea.found("io");
-    var first = new DirectoryCommand.Replace(sea.giving(SUFFIX, "luna"));
-    List.of(earth, luna, mars).forEach(island -> island.order(first));
-    sea.run(70_000);
-    luna.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    hideAtLuna(first, earth, luna, mars);
+    earth.restart();
+    if (first.equals(VAULT)) {
+      sea.federation = sea.giving(VAULT, "nobody");
+    }
+    move(SUFFIX, "io");
+    requireHidden(io);
+    sea.awaitEqual(OPEN, io, mars);
+    assertThat(io.alarms()).noneMatch(alarm -> alarm.startsWith("hiding-unheard"));
+  }
+
+  @Test
+  @KnownBug("two-moves-heard-as-one")
+  void norDoesTheFirst() {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io");
+    hideAtLuna(SUFFIX, luna, mars);
     move(SUFFIX, "io");
     io.add(VAULT, 3);
     sea.run(260_000);
     assertThat(atMars(VAULT)).as("two-moves-heard-as-one").isNotEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SUFFIX, VAULT, "earth."})
+  void anIslandThatGaveTheSuffixBackIsNotAskedAgain(String last) {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io");
+    hideAtLuna(SUFFIX, earth, luna, mars, io);
+    move(SUFFIX, "nobody");
+    earth.order(new FeedCommand.Publish(Archipelago.patterns(VAULT)));
+    move(last, "io");
+    io.add(VAULT, 3);
+    sea.awaitEqual(VAULT, io, mars);
+    assertThat(io.feeds.isHidden(Name.of(VAULT))).isFalse();
   }
 
   @Test
@@ -177,12 +212,30 @@ class EarlierIslandsTest {
     assertThat(mars.zone(VAULT)).as("hidden-moved-unheard").isNull();
   }
 
-  /** Luna is formed from an export, which has the version of the order that added it. */
   private Island join() {
-    move(SUFFIX, "luna");
+    return join(SUFFIX);
+  }
+
+  /** Luna is formed from an export, which has the version of the order that added it. */
+  private Island join(String suffix) {
+    move(suffix, "luna");
     Map<String, Long> versions = Map.of("party luna", sea.now());
     sea.federation = new Federation(sea.federation.parties(), sea.federation.contacts(), versions);
     return sea.found("luna");
+  }
+
+  private void hideAtLuna(String suffix, Island... informed) {
+    sea.federation = sea.giving(suffix, "luna");
+    List.of(informed).forEach(island -> island.order(new DirectoryCommand.Replace(sea.federation)));
+    sea.run(70_000);
+    sea.islands.get("luna").order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+  }
+
+  private void requireHidden(Island heir) {
+    heir.add(VAULT, 3);
+    heir.add(OPEN, 3);
+    assertThat(sea.scheduler.runUntil(() -> atMars(VAULT) == Status.OK, 260_000)).isFalse();
+    assertThat(heir.feeds.isHidden(Name.of(VAULT))).isTrue();
   }
 
   private void hideAndCutOffEarth() {
