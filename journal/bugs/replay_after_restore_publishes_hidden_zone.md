@@ -12,7 +12,7 @@ Mars's first message opens a session, and a restored origin takes that as word t
 
 **Test.** `ReplayTest`. Without the fix, Luna holds the hidden zone, and a rebuilt island reads two old fragments.
 
-**Cost.** An island's first contact with one that has ever been restored or rebuilt takes a round trip and the source's margin more, once. Comparing the two epochs would spare newer islands that, but a wrong clock would then let a replay in.
+**Cost.** An island's first contact with one that has ever been restored or rebuilt takes [a round trip more](first_miss_at_restored_island_bars_one_way_link.md), once. Comparing the two epochs would spare newer islands that, but a wrong clock would then let a replay in.
 
 **What remains.** An island that is formed again without `--rebuilt` takes itself for new, and reads such messages once more (`ReplayTest.norDoesOneThatIsFormedAgainAsIfItWereNew`, expected to fail).
 So does one whose last restore was of a backup below format 4. Neither waits for word of what was hidden. These messages are subscriptions, their reports and requests for names, so such an island answers what was once asked of it.

@@ -19,6 +19,10 @@ final class PeerStreams {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unacknowledgedSince;
 
+    /** From format 4, the fragments below this were written before the other's epoch was known. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public long unnamedBelow;
+
     /** How many {@link SharedBodies} it holds. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long shares;
@@ -104,6 +108,23 @@ final class PeerStreams {
   /** What our stream frames give as our epoch. */
   long announcedEpoch() {
     return Math.max(ourEpoch, startedOverAt);
+  }
+
+  void heardEpoch(long epoch, int format) {
+    if (theirEpoch == 0 && format > 3) {
+      channels.forEach(streams -> streams.unnamedBelow = streams.next);
+    }
+    theirEpoch = epoch;
+  }
+
+  /**
+   * Whether it has answered, but kept none of the fragments that named no epoch. An island that has
+   * had an earlier life does that.
+   */
+  boolean refusedUnnamed() {
+    return acks > 0
+        && channels.stream()
+            .allMatch(each -> each.unacknowledged.count(0, each.unnamedBelow) == each.unnamedBelow);
   }
 
   Streams on(Transport.Channel channel) {

@@ -109,6 +109,7 @@ final class RetransmitTimer {
   private long frontMovedAt;
   private @Nullable Trip inherited;
   private boolean begun;
+  private boolean answered;
   private long lateMs;
   private long mostLateMs;
   private long unansweredMs;
@@ -123,6 +124,12 @@ final class RetransmitTimer {
   Optional<TransportCommand> check(
       PeerStreams them, Custody custody, AckForecast outlook, MissionClock clock) {
     PeerStreams.Streams streams = them.on(channel);
+    if (!answered && them.acks > 0) {
+      answered = true;
+      if (streams.unnamedBelow > 0 && them.refusedUnnamed()) {
+        startAgain(streams.unnamedBelow);
+      }
+    }
     if (toResend.isEmpty()) {
       watch(streams, custody, outlook, clock.now());
       checkInherited(them, custody, outlook, clock);
@@ -164,6 +171,16 @@ final class RetransmitTimer {
     if (unacknowledged.size() > CHEAP_FRAGMENTS) {
       inherited = null;
     }
+  }
+
+  /** Refused fragments say nothing against their way, so they go at once and all waits restart. */
+  private void startAgain(long refusedBelow) {
+    inCustody.clear();
+    away.clear();
+    resending = null;
+    inherited = null;
+    watchedBelow = 0;
+    toResend.add(0, refusedBelow);
   }
 
   /**

@@ -284,7 +284,7 @@ final class StreamState {
     if (streamFrame.epoch() > them.theirEpoch && them.theirEpoch != 0) {
       correspondents.restart(them, true);
     }
-    them.theirEpoch = streamFrame.epoch();
+    them.heardEpoch(streamFrame.epoch(), replica.format());
     if (replica.format() > 3 || (replica.format() > 1 && streamFrame.format() > 1)) {
       them.theirFormat = Math.max(them.theirFormat, streamFrame.format());
     }
