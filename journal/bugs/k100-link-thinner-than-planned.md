@@ -6,7 +6,7 @@ K100. Found by the independent check of an earlier version.
 
 **Cause.** The sender keeps to the planned rate, and a link's only alarm was for silence.
 
-**Fix.** A sender raises `link-lossy` when reports show that over half of 2,048 packets were lost. It clears with a better sample, or once fewer than 256 packets are left to deliver and the last 128 packets or five minutes have shown no loss.
+**Fix.** A sender raises `link-lossy` when reports show that over half of 2,048 packets were lost. It clears with a better sample, or once fewer than 256 packets are left to deliver and [most packets arrive](link_lossy_outlasts_the_loss.md).
 
 **Test.** `LossyLinkTest`. Without the fix no alarm is raised. Its second case has 10% loss in bursts and a short cut, which raise none. What remains, that the sender does not slow down, is `aLinkThatCarriesFarLessThanPlannedIsStillUsedWell`, which is expected to fail.
 
@@ -16,6 +16,6 @@ K100. Found by the independent check of an earlier version.
 
 **It cleared too soon.** The independent check of the links' fixes once saw the alarm clear while 65% of packets were still lost. It cleared as soon as the backlog was small, whatever the link did.
 `theAlarmStaysWhileMostPacketsAreLost` shows that after about 90 s, on a short and a long hop, and passes now that a calm is needed too. Five minutes alone kept the alarm too long on a link that had been mended.
-A link that loses most packets in bursts, with 128 in a row between them, can still clear it while little waits.
+A link that loses most packets in bursts, with 64 in a row between them, can still clear it while little waits.
 
 **An independent check of the fix reports:** "Through a proxy, 65% loss raised link-lossy. With loss down to 15% and the backlog drained, it was still raised after 337 s, though every update arrived."

@@ -8,18 +8,20 @@ final class LossRecord {
   /** Several heartbeats, which may be all that a link carries. */
   private static final long CALM_MS = 300_000;
 
-  private static final int CALM_PACKETS = 128;
+  private static final int CALM_LEAD = 64;
 
-  private long arrivedInARow;
-  private boolean newLoss;
-  private long lostAt;
+  /** By how many the packets that arrived have lately outnumbered those that were lost. */
+  private long lead;
+
+  private boolean lostLead;
+  private long lostLeadAt;
   private long sampled;
   private long sampledMissed;
   private boolean losesMost;
 
   void observe(long arrived, long missed) {
-    newLoss |= missed > 0;
-    arrivedInARow = missed > 0 ? 0 : arrivedInARow + arrived;
+    lead = Math.clamp(lead + arrived - missed, 0, CALM_LEAD);
+    lostLead |= lead == 0;
     sampled += arrived + missed;
     sampledMissed += missed;
     if (sampled >= SAMPLE) {
@@ -32,9 +34,9 @@ final class LossRecord {
    * left to deliver might take days over the next sample, so a calm ends its verdict too.
    */
   boolean losesMost(long outstanding, long now) {
-    lostAt = newLoss ? now : lostAt;
-    newLoss = false;
-    boolean calm = arrivedInARow >= CALM_PACKETS || Math.abs(now - lostAt) >= CALM_MS;
+    lostLeadAt = lostLead ? now : lostLeadAt;
+    lostLead = false;
+    boolean calm = lead == CALM_LEAD || Math.abs(now - lostLeadAt) >= CALM_MS;
     if (outstanding < SAMPLE / 8 && (calm || !losesMost)) {
       beginSample(false);
     }

@@ -14,6 +14,7 @@ import interisland.node.config.Scenario.Noise;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alarm for a link that answers, but carries far less than the plan says. */
@@ -58,6 +59,27 @@ class LossyLinkTest {
 
     space.direction("a", "b").drop = () -> false;
     assertThat(space.runUntil(() -> !isLossy(a), 6 * MINUTE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 10000, 120", "40, 10000, 600", "15, 100, 400"})
+  void theAlarmClearsOnceTheLossIsOrdinary(int percent, int updateBytes, int seconds) {
+    space.link("a", "b", ALWAYS, 2_000_000, 100, Noise.NONE).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    var random = new SplittableRandom(1);
+    space.direction("a", "b").drop = () -> random.nextInt(100) < 65;
+    a.write("b", Channel.DELTA, 200, 20_000);
+    assertThat(space.runUntil(() -> isLossy(a), 2 * MINUTE)).isTrue();
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 200, HOUR)).isTrue();
+    assertThat(isLossy(a)).isTrue();
+
+    space.direction("a", "b").drop = () -> random.nextInt(100) < percent;
+    for (int second = 0; second < seconds; second += 10) {
+      a.write("b", Channel.DELTA, 1, updateBytes);
+      space.run(10 * SECOND);
+    }
+    assertThat(isLossy(a)).isFalse();
   }
 
   /** The link could carry 20 of these messages in under 30 s. */
