@@ -1,11 +1,17 @@
 # A gateway that starts with its clock ahead refuses for 5 s
 
-Found by the simulation, seed 600569 at commit 00babdba. It is open.
+Found by the simulation, seed 600569 at commit 00babdba. **Fixed where a majority of the island, not counting that gateway, runs. Otherwise open.**
 
-**How it shows.** A gateway restarts with its clock ahead, and joins the log. It then refuses local lookups for 5 s, and counts in no peer's fence round. The simulation allows 2 s. The full disk of a third node in that seed is not the cause.
+**How it showed.** A gateway restarts with its clock ahead, and joins the log. It then refused local lookups for 5 s, and counted in no peer's fence round. The simulation allows 2 s. The full disk of a third node in that seed is not the cause.
 
-**Cause.** This is the cost of [the fix of K36](k36-start-with-clock-ahead.md). The gateway cannot tell a wrong clock from an outage of the whole island. Its doubt ends early only if a majority confirm its clock. Peers that contradict it say nothing, as they report only when their clocks move.
+**Cause.** This is the cost of [the fix of K36](k36-start-with-clock-ahead.md). The gateway cannot tell a wrong clock from an outage of the whole island. Its doubt ended early only if a majority confirmed its clock. Peers that contradicted it said nothing, as they reported only when their clocks moved.
 
-**Test.** `KnownBugsTest.aGatewayThatStartsWithItsClockAheadAnswersAsSoonAsItHasJoined`, in `simulation`. The check is unchanged, so other seeds can fail in this way.
+**Fix.** From format 4 a gateway in doubt always reports its clock, and each peer whose clock is not ahead answers with a report of its own (`ClockPoll`). Once a majority of the voters have done so after that report, the rest cannot move the island's time up, and the doubt ends. No command or stored data changed.
 
-**To try.** Have a peer that is past its own start report when it applies a reading that is far ahead, and end the doubt on that report. It has not been tried. It would not help just after a power cut with one clock on each side, as in the seed, where only the third member could decide.
+**Tests.** `ClockTest.aGatewayThatStartsWithItsClockAheadAnswersAsSoonAsItHasJoined`, whose three cases fail without the fix. `oneSlowClockDoesNotEndTheDoubtOfARightOneAfterAnOutage` guards the other side.
+
+**Cost.** Each report of a clock that is ahead draws one from every peer. A leader with such a clock reports every 10 s.
+
+**What remains.** With one clock on each side and the third member down, the gateway still waits 5 s for that member. Its peer may be the wrong one, after an outage, and taking that word alone would show old answers as fresh.
+A peer that has run all along could say so, but a report has no field for it, and it would not help after a power cut, as in the seed. The simulation's check is unchanged, so seeds can still fail in this way.
+`KnownBugsTest.aGatewayThatStartsWithItsClockAheadAnswersAtOnceThoughAnotherIsDown`, in `simulation`, is expected to fail.

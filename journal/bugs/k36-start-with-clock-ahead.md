@@ -11,7 +11,7 @@ Going by the island's time at once would have shown old answers as fresh after a
 
 **Test.** `ClockTest.aGatewayThatStartsWithItsClockAheadMarksNoFreshAnswerStale`. Without the fix the answer is stale.
 
-**Cost.** Such a gateway answers 5 s later. After an outage of over 30 s, an island answers only once a majority's reports are in its log.
+**Cost.** Such a gateway answers 5 s later, unless [its peers outvote it](fast-clock-delays-start.md). After an outage of over 30 s, an island answers only once a majority's reports are in its log.
 
 **What has no fix.** If most of an island's clocks step forward, it follows them. The same readings come from an island that was suspended for that long.
 

@@ -221,6 +221,44 @@ class ClockTest {
     assertThat(lookUp(wrong).stale()).isFalse();
   }
 
+  /** At its second start, its clock is what the island has on record for it. */
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,2", "5,0"})
+  void aGatewayThatStartsWithItsClockAheadAnswersAsSoonAsItHasJoined(int nodes, int wrong) {
+    World world = new World(byRelay(nodes, true), 1).start();
+    Machine node = leaderFirst(world, nodes).get(wrong);
+    for (int starts = 0; starts < 2; starts++) {
+      world.run(ALARM_MS);
+      node.kill();
+      node.clockErrorMs = 3 * World.DAY;
+      node.start();
+      world.await(node.gateway().cluster().joined());
+
+      assertThat(world.runUntil(node::serves, 2000)).isTrue();
+      assertThat(lookUp(node).stale()).isFalse();
+      assertThat(time(node)).isLessThan(world.now() + World.SECOND);
+    }
+  }
+
+  @Test
+  void oneSlowClockDoesNotEndTheDoubtOfARightOneAfterAnOutage() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    List<Machine> all = world.site("tharsis").machines();
+    all.forEach(Machine::kill);
+    world.skip(3 * World.DAY);
+    Machine right = all.getFirst();
+    all.get(1).clockErrorMs = -4 * World.DAY;
+    all.subList(0, 2).forEach(Machine::start);
+    world.await(right.gateway().cluster().joined());
+    assertThat(world.runUntil(right::serves, 2500)).isFalse();
+
+    all.getLast().start();
+    assertThat(world.runUntil(right::serves, 5000)).isTrue();
+    assertThat(lookUp(right).stale()).isTrue();
+  }
+
   @Test
   void anAbsentGatewayDoesNotHelpOneSlowClockToSetTheIslandBack() {
     World world = new World(byRelay(3, true), 1).start();

@@ -181,13 +181,14 @@ class KnownBugsTest {
     assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
   }
 
-  /** The other two have run all along, and agree on the time. */
+  /** The one peer that runs cannot outvote it. */
   @Test
   @KnownBug("fast-clock-delays-start")
-  void aGatewayThatStartsWithItsClockAheadAnswersAsSoonAsItHasJoined() {
+  void aGatewayThatStartsWithItsClockAheadAnswersAtOnceThoughAnotherIsDown() {
     start(3);
     Machine node = machine("earth");
     node.kill();
+    world.site("earth").machines().getLast().kill();
     node.clockErrorMs = 3 * World.DAY;
     node.start();
     world.await(node.gateway().cluster().joined());

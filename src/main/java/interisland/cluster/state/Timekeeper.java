@@ -48,6 +48,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   private final IslandState state;
   private final AtomicReference<AgreedTime.@Nullable Reading> inFlight = new AtomicReference<>();
+  private final ClockPoll poll = new ClockPoll();
   private volatile @Nullable AgreedTime agreed;
   private long upgradedAt = Long.MIN_VALUE;
   private @Nullable Own own;
@@ -70,7 +71,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   /**
    * Runs a task once this node knows what time it is: at once, unless its clock is ahead of the
-   * island's. Then a majority must first have moved the island's time up, or had time to.
+   * island's. Then a majority must first have confirmed or contradicted it, or had time to.
    */
   public void whenSure(Runnable task) {
     if (isInDoubt()) {
@@ -123,9 +124,13 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     boolean first = agreed == null && state.format() > 2;
     AgreedTime.Reading reading = node.clock.read(node.node);
     AgreedTime.Reading sent = inFlight.get();
+    boolean polled = state.format() > 3 && poll.needsReport(node.clock.isInDoubt());
     boolean due =
-        sent == null ? isNews(reading) : reading.elapsed() - sent.elapsed() > reading.tolerance();
+        sent == null
+            ? polled || isNews(reading)
+            : reading.elapsed() - sent.elapsed() > reading.tolerance();
     if (due && inFlight.compareAndSet(sent, reading)) {
+      poll.reporting();
       state
           .propose(
               first
@@ -222,7 +227,25 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
       return 0L;
     }
     save(next);
+    if (command instanceof Report report && state.format() > 3) {
+      count(report.reading, next);
+    }
     return next.offset();
+  }
+
+  private void count(AgreedTime.Reading reading, AgreedTime known) {
+    Own node = reporting;
+    if (node == null) {
+      return;
+    }
+    if (!reading.node().equals(node.node)) {
+      poll.applied(reading, node.clock.read(node.node), known);
+    } else if (reading.equals(inFlight.get())) {
+      poll.ownApplied();
+    }
+    if (node.clock.isInDoubt() && poll.isOutvoted(voters())) {
+      node.clock.started();
+    }
   }
 
   /** Elapsed time never goes back, so it begins only once a majority of the clocks are known. */

@@ -1,0 +1,51 @@
+package interisland.cluster.state;
+
+import interisland.base.time.AgreedTime;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Lets a gateway that starts with its clock ahead find out whether the island was down. Its report
+ * is the question, and each gateway whose clock is not ahead answers with its own. The state loop
+ * tells it what is applied, and any thread may ask what is due.
+ */
+final class ClockPoll {
+  private final Set<String> contradicting = new HashSet<>();
+  private volatile boolean asked;
+  private volatile boolean owesAnswer;
+
+  private static boolean isAhead(AgreedTime.Reading reading, AgreedTime agreed) {
+    return reading.offset() - agreed.offset() > reading.tolerance();
+  }
+
+  boolean needsReport(boolean inDoubt) {
+    return owesAnswer || (inDoubt && !asked);
+  }
+
+  void reporting() {
+    owesAnswer = false;
+  }
+
+  /**
+   * A report of this process has been applied, so none that follows it is from before an outage.
+   */
+  void ownApplied() {
+    asked = true;
+  }
+
+  /** Another gateway's report has been applied, and has left this agreed. */
+  void applied(AgreedTime.Reading theirs, AgreedTime.Reading ours, AgreedTime agreed) {
+    if (isAhead(theirs, agreed)) {
+      contradicting.remove(theirs.node());
+      owesAnswer = !isAhead(ours, agreed);
+    } else if (asked && theirs.elapsed() >= agreed.elapsed() - theirs.tolerance()) {
+      contradicting.add(theirs.node());
+    }
+  }
+
+  /** Whether a majority have answered, so that the rest cannot move the island's time up. */
+  boolean isOutvoted(List<String> voters) {
+    return voters.stream().filter(contradicting::contains).count() > voters.size() / 2;
+  }
+}
