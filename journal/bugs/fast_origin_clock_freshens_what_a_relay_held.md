@@ -18,7 +18,20 @@ Only the time that each hop held it could tell them apart, which messages do not
 No rule at the receiver can mend it. Take a clock that steps an hour ahead and a message that then waits an hour, and a right clock whose message leaves an hour later and does not wait. The same bytes arrive at the same time.
 Distrusting a time that lies in the future would catch only an error that is longer than the wait. Counting from the last word of ours that the origin has confirmed would make every zone look two weeks old for a round trip after a blackout.
 A fix needs each custodian to add its holding time to a packet, across its own restarts, as BPv7's bundle age block does. That changes every hop's packets and store, and was not built.
-`ClockTest.anAnswerIsAsOldAsItsUnplannedWaitAtARelay` shows `fast-clock-in-unplanned-cut`.
+`ClockTest.anAnswerIsAsOldAsItsUnplannedWaitAtARelay` shows `fast-clock-in-unplanned-cut`, with a clock 24 hours ahead and a wait of 20. `soItIsIfItsStatedTimeHasPassedWhenItArrives` has it 10 hours ahead.
+
+## Attempts that failed
+
+Both were built as prototypes, run against `ClockTest` and `FastOriginTest`, and taken out.
+
+| rule | what it mended | why it failed |
+|---|---|---|
+| The receiver takes a time in its future as very old. | The case of 24 hours. | The case of 10 hours stayed. Four cases that pass today failed, in which a fast origin's zone must have its true age. |
+| The origin takes off its heartbeat's time whatever its offset has gained and not yet held for a day. | Both cases. | An origin that was really down for three days no longer looked fresh once it was back (`anOriginThatWasDownIsFreshOnceItIsHeard`). By reading, that lasts a day, and a wrong clock is believed again after it. |
+
+No rule at the origin can be whole either: a clock that starts ahead reads the same as an outage. The second rule could be kept to steps that a running leader saw against its monotonic timer.
+That was not built. It would miss a clock that starts fast, and would age the zones of an island that was suspended, or whose slow clocks were set right.
+So neither end can mend this alone. The holding time at each custodian remains the one known fix, and a relay of 0.3 would not add it.
 
 ## What the independent checks tried
 

@@ -352,14 +352,36 @@ class ClockTest {
         .isBetween(19 * World.HOUR, 20 * World.HOUR);
   }
 
+  @Test
+  void anOriginThatWasDownIsFreshOnceItIsHeard() {
+    World world = new World(byRelay(1, true), 1).start();
+    world.run(ALARM_MS);
+    first(world, "earth").kill();
+    world.skip(3 * World.DAY);
+    first(world, "earth").start();
+    world.run(60_000);
+
+    assertThat(lookUp(first(world, "tharsis")).zones().getFirst().ageMs()).isLessThan(World.HOUR);
+  }
+
   /** The plan shows nothing of this wait. */
   @Test
   @KnownBug("fast-clock-in-unplanned-cut")
   void anAnswerIsAsOldAsItsUnplannedWaitAtARelay() {
+    waitUnplannedAtARelay(24);
+  }
+
+  @Test
+  @KnownBug("fast-clock-in-unplanned-cut")
+  void soItIsIfItsStatedTimeHasPassedWhenItArrives() {
+    waitUnplannedAtARelay(10);
+  }
+
+  private static void waitUnplannedAtARelay(int hoursAhead) {
     World world = new World(byRelay(1, true), 1).start();
     world.run(ALARM_MS);
     world.space.cutOff("tharsis", true);
-    first(world, "earth").clockErrorMs = World.DAY;
+    first(world, "earth").clockErrorMs = hoursAhead * World.HOUR;
     world.run(2000);
     addWww(world);
     world.run(10_000);
