@@ -435,7 +435,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
-| `fast-clock-in-unplanned-cut` | open | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
+| `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
 | `expired_first_answer_is_fresh` | fixed | [notes](bugs/expired_first_answer_is_fresh.md) |
@@ -490,18 +490,18 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `hide_known_only_to_a_stopped_gateway` | open | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
-| `moved-alias-into-another-zone` | open | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
+| `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
 | `restored-partial-of-a-moved-zone` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
-| `two-moves-heard-as-one` | open | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
+| `two-moves-heard-as-one` | partly fixed | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
 | `returning_gateway_counts_outage_twice` | fixed | [notes](bugs/returning_gateway_counts_outage_twice.md) |
 | `alias_moved_in_busy_zone_misses` | fixed | [notes](bugs/alias_moved_in_busy_zone_misses.md) |
 | `name_used_in_blackout_is_dropped` | fixed | [notes](bugs/name_used_in_blackout_is_dropped.md) |
 | `use_of_whole_zone_does_not_keep_name` | fixed | [notes](bugs/use_of_whole_zone_does_not_keep_name.md) |
 | `alias_target_expires_before_alias` | fixed | [notes](bugs/alias_target_expires_before_alias.md) |
-| `grown_name_leaves_ticket_unreadable` | open; a fix was undone | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
+| `grown_name_leaves_ticket_unreadable` | partly fixed | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | `clock_step_refuses_pending_ticket` | fixed | [notes](bugs/clock_step_refuses_pending_ticket.md) |
 | `one_fast_clock_at_start_refuses_tickets` | fixed | [notes](bugs/one_fast_clock_at_start_refuses_tickets.md) |
 | `corrected_clock_freshens_dead_resolver` | fixed | [notes](bugs/corrected_clock_freshens_dead_resolver.md) |
@@ -515,19 +515,19 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restore_before_primary_remove_lowers_serial` | partly fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
-| `fast-clock-delays-start` | open | [notes](bugs/fast-clock-delays-start.md) |
+| `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed, but for witnesses at 0.3 | [notes](bugs/witness-behind-a-hub.md) |
-| `foreign-zone-after-move` | open | [notes](bugs/foreign-zone-after-move.md) |
+| `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | open | [notes](bugs/zone-number-given-out-twice.md) |
 | `hubs-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `return-to-an-older-hub` | open | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
-| `slow-clocks-set-too-far` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
+| `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
 | `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
 | `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
-| `plan-file-edit-unseen` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
+| `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |
 | `narrowed_suffix_holds_zones_for_good` | fixed | [notes](bugs/narrowed_suffix_holds_zones_for_good.md) |
@@ -538,16 +538,24 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `answered_ticket_stays_refused_after_name_shrinks` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
 | `use_takes_back_names_drop` | fixed | [notes](bugs/use_takes_back_names_drop.md) |
 | `answered_ticket_stays_refused_after_no_room` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
-| `undone_move_after_restore_shows_older_serial` | open | [notes](bugs/undone_move_after_restore_shows_older_serial.md) |
-| `witness_behind_hub_loses_note_in_two_restores` | open | [notes](bugs/witness_behind_hub_loses_note_in_two_restores.md) |
-| `load_undoes_update_after_restore_by_0_3` | open | [notes](bugs/load_undoes_update_after_restore_by_0_3.md) |
+| `undone_move_after_restore_shows_older_serial` | partly fixed | [notes](bugs/undone_move_after_restore_shows_older_serial.md) |
+| `witness_behind_hub_loses_note_in_two_restores` | fixed | [notes](bugs/witness_behind_hub_loses_note_in_two_restores.md) |
+| `load_undoes_update_after_restore_by_0_3` | fixed | [notes](bugs/load_undoes_update_after_restore_by_0_3.md) |
 | `nsd_hangs_up_at_the_wrap` | open | [notes](bugs/nsd_hangs_up_at_the_wrap.md) |
-| `removal_after_restore_orders_a_harmful_load` | open | [notes](bugs/removal_after_restore_orders_a_harmful_load.md) |
-| `link_lossy_outlasts_the_loss` | open | [notes](bugs/link_lossy_outlasts_the_loss.md) |
-| `first_miss_at_restored_island_bars_one_way_link` | open | [notes](bugs/first_miss_at_restored_island_bars_one_way_link.md) |
+| `removal_after_restore_orders_a_harmful_load` | fixed | [notes](bugs/removal_after_restore_orders_a_harmful_load.md) |
+| `link_lossy_outlasts_the_loss` | fixed | [notes](bugs/link_lossy_outlasts_the_loss.md) |
+| `first_miss_at_restored_island_bars_one_way_link` | fixed | [notes](bugs/first_miss_at_restored_island_bars_one_way_link.md) |
 | `capped_leap_at_primary_remove_repeats_serials` | open | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
 | `primary_removed_and_added_is_never_followed` | open | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
-| `forgotten_zone_is_dropped_behind_old_hub` | open | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
+| `forgotten_zone_is_dropped_behind_old_hub` | open; a fix failed | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
+| `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `formed-with-a-vacant-suffix` | open | [notes](bugs/hidden-moved-unheard.md) |
+| `salvage-ignores-manifest-copy` | open | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
+| `hidden-moved-from-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
+| `restored-before-an-untold-move` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
+| `corrected-clock-of-older-origin` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `refusal-of-a-grown-name-lapses` | open | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -650,7 +658,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | partly fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
 | K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
-| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | partly fixed: `foreign-zone-after-move` | [notes](bugs/k103-move-raises-foreign-zone.md) |
+| K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed, but at islands of 0.2 | [notes](bugs/k103-move-raises-foreign-zone.md) |
 | K104. After an unplanned cut behind a relay, the dashboard's "Still to come" read 124 serials when 19,875 were left. It was right in 2 drains of 7. | open | [notes](bugs/k104-backlog-behind-a-relay.md) |
 | K105. The dashboard shows an amber "unknown until the next heartbeat" for a healthy Mars, and "Open" for the orbiter while Earth is nine days away. After several stalls, a dead gateway's page stays green for 10 s, where the guide says about 4. | fixed | [notes](bugs/k105-dashboard-stays-green.md) |
 | K106. The dashboard ignores a ticket link pasted into an open tab, does not show a pending ticket's name, takes "As of" from the browser's clock, and pushes ages out of view beside a long zone name at 360 px. | a feature or speed, and left |  |
