@@ -6,7 +6,7 @@ Script: `nsd_stays_behind_after_serial_wraps`. Half of K117, which was listed as
 
 **Cause.** NSD rejects steps that cross the wrap, and asks for them again. The gateway sent the same steps each time. NSD does take the whole zone in answer to that IXFR, which RFC 1995 allows.
 
-**Fix.** A gateway counts how often it has sent steps across the wrap to their end, for each zone, address, key and starting serial (`ServedClients`). After two it sends the whole zone, and the count starts over.
+**Fix.** A gateway counts how often it has [begun to send](nsd_hangs_up_at_the_wrap.md) steps across the wrap, for each zone, address, key and starting serial (`ServedClients`). After two it sends the whole zone, and the count starts over.
 
 **A way not taken.** Sending the whole zone for every IXFR across the wrap. BIND, Knot and the history checker take those steps, and would lose the serials between.
 

@@ -23,7 +23,7 @@ final class ServedClients {
 
   private record Start(Client client, int serial) {}
 
-  /** How often the steps across the wrap of serials were sent to their end. */
+  /** How often the steps across the wrap of serials were begun. */
   private final SequencedMap<Start, Integer> crossings = new LinkedHashMap<>(16, 0.75f, true);
 
   /**
@@ -43,25 +43,22 @@ final class ServedClients {
     return false;
   }
 
-  /** Notes that a client was sent every step from its serial to ours. */
-  void sentSteps(KeyedRequest request, int theirs, int ours) {
-    if (Integer.compareUnsigned(ours, theirs) < 0) {
-      crossings.merge(new Start(client(request), theirs), 1, Integer::sum);
-      trim(crossings);
-    }
-  }
-
   /**
-   * Whether the client keeps asking for steps across the wrap that it was sent, as NSD does, which
-   * rejects them. If so, it is taken to be sent the whole zone now, and the count starts over.
+   * Counts a try as it begins, since NSD rejects steps across the wrap and may hang up at them.
+   * False if the client keeps asking for those. It is then taken to be sent the whole zone, and the
+   * count starts over.
    */
-  boolean isStuckAtTheWrap(KeyedRequest request, int theirs) {
-    Start start = new Start(client(request), theirs);
-    boolean stuck = crossings.getOrDefault(start, 0) >= TRIES_ACROSS_THE_WRAP;
-    if (stuck) {
-      crossings.remove(start);
+  boolean mayTrySteps(KeyedRequest request, int theirs, int ours) {
+    if (Integer.compareUnsigned(ours, theirs) >= 0) {
+      return true;
     }
-    return stuck;
+    Start start = new Start(client(request), theirs);
+    if (crossings.merge(start, 1, Integer::sum) > TRIES_ACROSS_THE_WRAP) {
+      crossings.remove(start);
+      return false;
+    }
+    trim(crossings);
+    return true;
   }
 
   private static Client client(KeyedRequest request) {

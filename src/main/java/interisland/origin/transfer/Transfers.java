@@ -106,8 +106,7 @@ public final class Transfers {
   private CompletableFuture<?> catchUp(
       KeyedRequest request, Zone zone, int serial, OptionalLong from) {
     if (from.isPresent()) {
-      return send(request, zone, new History(zone, from.getAsLong()))
-          .thenRunAsync(() -> clients.sentSteps(request, serial, Serials.of(soa(zone))), stateLoop);
+      return send(request, zone, new History(zone, from.getAsLong()));
     }
     return Serials.isNewer(serial, Serials.of(soa(zone)))
         ? sendSoa(request, zone)
@@ -173,9 +172,7 @@ public final class Transfers {
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
   private OptionalLong sequenceOf(KeyedRequest request, Zone zone, int serial) {
-    if (!isInHistory(zone)
-        || !isOfThisHistory(request, zone, serial)
-        || clients.isStuckAtTheWrap(request, serial)) {
+    if (!isInHistory(zone) || !isOfThisHistory(request, zone, serial)) {
       return OptionalLong.empty();
     }
     OptionalLong found = ledger.sequenceOf(zone.apex(), serial);
@@ -183,7 +180,9 @@ public final class Transfers {
         found.isPresent()
             && found.getAsLong() >= ledger.oldestSequence(zone.apex())
             && found.getAsLong() < zone.head().sequence();
-    return usable ? found : OptionalLong.empty();
+    return usable && clients.mayTrySteps(request, serial, Serials.of(soa(zone)))
+        ? found
+        : OptionalLong.empty();
   }
 
   private boolean isOfThisHistory(KeyedRequest request, Zone zone, int serial) {

@@ -7,6 +7,7 @@ import static interisland.origin.transfer.ExchangeRig.query;
 import static interisland.origin.transfer.ExchangeRig.record;
 import static interisland.origin.transfer.ExchangeRig.soa;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.base.health.Refusal;
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 import org.xbill.DNS.Update;
 
@@ -119,6 +121,27 @@ class TransfersTest {
       }
       assertThat(rig.transfer(ixfr(0))).containsExactly(soa(1), soa(0), A, soa(1), B, soa(1));
     }
+  }
+
+  @Test
+  void soDoesOneThatHangsUpBeforeTheLastStep() throws IOException {
+    rig.create(-1, List.of());
+    rig.change(0, List.of(), texts("t", 2000));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ExchangeRig.Client hangingUp =
+          new ExchangeRig.Client() {
+            @Override
+            public CompletableFuture<?> send(byte[] message) {
+              return received.isEmpty()
+                  ? super.send(message)
+                  : CompletableFuture.failedFuture(new IOException("reset"));
+            }
+          };
+      var _ = catchThrowable(() -> rig.ask(ixfr(-1), KEY, hangingUp));
+      assertThat(new Message(hangingUp.received.getFirst()).getSection(Section.ANSWER).get(1))
+          .isEqualTo(soa(-1).toDnsjava());
+    }
+    assertThat(rig.transfer(ixfr(-1))).hasSize(2003).contains(NS).doesNotContain(soa(-1));
   }
 
   @Test
