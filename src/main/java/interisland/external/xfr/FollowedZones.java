@@ -115,6 +115,12 @@ final class FollowedZones {
     return restored.get(apex) != null;
   }
 
+  /** Below format 4 a restore leaves no mark but that the zone is withheld. */
+  boolean awaitsComparison(Name apex) {
+    Zone zone = get(apex);
+    return isRestored(apex) || (zone != null && zone.info().behind());
+  }
+
   /** Puts a zone that is here already under a source, in place of the old one if any. */
   void attach(Source source, @Nullable Source old) {
     Zone zone = get(source.apex());

@@ -209,7 +209,7 @@ public final class Refresher implements Notifications {
       copiedAt.remove(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
-    Rr held = upstream.zones.isRestored(apex) ? null : standing(source).soa();
+    Rr held = upstream.zones.awaitsComparison(apex) ? null : standing(source).soa();
     boolean inDoubt =
         doubted.contains(apex)
             || upstream.isDoubted(apex)

@@ -25,6 +25,7 @@ import interisland.external.xfr.UpstreamCommand.RemoveSecondary;
 import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.external.xfr.UpstreamCommand.Unfollow;
 import interisland.federation.Federation;
+import interisland.origin.zones.Endings;
 import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -192,15 +193,19 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     reloads++;
   }
 
-  /** Earlier formats kept no note of a primary that went back, or of a member that was ignored. */
+  /** Earlier formats noted no primary that went back, no ignored member, and no restore. */
   @Override
   public void upgrade(int format) {
     if (format == 4) {
+      boolean restored = Endings.leaps(replica.store()) > 0;
       for (Source source : sources()) {
         Catalogs.Catalog catalog = catalogs.get(source.apex());
         if (isBehind(troubles.of(source.apex()))
-            || (catalog != null && !catalog.ignored().isEmpty())) {
+            || (catalog != null && (restored || !catalog.ignored().isEmpty()))) {
           doubted.put(source.apex(), true);
+        }
+        if (!source.catalog() && zones.awaitsComparison(source.apex())) {
+          zones.markRestored(source.apex());
         }
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -281,6 +282,15 @@ class CatalogTest {
   @Test
   void aCatalogThatWentBackIsReadWhenItsSerialReturns() {
     publish(0, VERSION, ONE);
+    publish(1, VERSION, ONE, TWO);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+  }
+
+  @Test
+  void soIsOneThatWasRestoredAtFormat3() {
+    rig.replica.useFormat(3);
+    rig.replica.entry(() -> new Endings(rig.replica.state, rig.ledger).leap(1000));
+    rig.replica.upgrade();
     publish(1, VERSION, ONE, TWO);
     assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
   }

@@ -96,6 +96,25 @@ class PrimaryBehindTest {
     assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, true, false", "11, false, false", "10, true, true", "11, false, true"})
+  void soIsOneFromABackupOfFormat3(long serial, boolean withheld, boolean upgraded) {
+    rig.replica.useFormat(3);
+    withholdAsARestoreDoes();
+    rig.replica.entry(rig.upstream::restored);
+    assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();
+    if (upgraded) {
+      rig.replica.upgrade();
+      assertThat(rig.upstream.zones.isRestored(EARTH)).isTrue();
+    }
+    rig.serve("earth.", serial, "www.earth. 60 IN A 10.0.0.1");
+    rig.transfers.put(Type.IXFR, Rig.records(11, 10, 11, 11));
+    rig.notifyOf("earth.");
+    assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
+    rig.rewind("earth.");
+    assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+  }
+
   @Test
   void aRestoredZoneThatIsEqualToItsPrimarysIsShown() {
     withholdAsARestoreDoes();

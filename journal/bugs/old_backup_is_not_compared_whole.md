@@ -1,0 +1,15 @@
+# A followed zone from a backup below format 4 was not compared whole
+
+Found by reading the manual against the code.
+
+**How it showed.** The manual says that a followed zone is compared whole after a restore. From a backup of format 3, a primary that had gone back and used its serials again confirmed the zone by its SOA, or led it on by IXFR, and wrong records stayed until the next periodic comparison.
+
+**Cause.** The mark that asks for the comparison is stored only from format 4.
+
+**Fix.** The leader also takes the whole zone of any followed zone that is withheld, which needs no stored mark and no new command. Entering format 4 marks each such zone, and has each catalog of a once restored island read whole.
+
+**Tests.** `PrimaryBehindTest.soIsOneFromABackupOfFormat3` and `CatalogTest.soIsOneThatWasRestoredAtFormat3`.
+
+**Cost.** One AXFR of each such zone and catalog.
+
+**Limits.** A leader of 0.3 confirms a zone as it always did. `rewind` below format 4 shows the zone and ends the wait for the comparison, so the periodic one is the next. A catalog with an unchanged SOA is read whole only on entering format 4.
