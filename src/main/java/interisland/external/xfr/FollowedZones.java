@@ -166,6 +166,7 @@ final class FollowedZones {
           "no primary has confirmed %s since the restore, so clients may have seen a later serial. Accept that with `interisland rewind %1$s`, or give --drop"
               .formatted(apex));
     } else if (zone != null) {
+      leaps.requireNewerSerial(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
     settle(apex);

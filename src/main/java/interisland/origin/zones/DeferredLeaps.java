@@ -1,6 +1,7 @@
 package interisland.origin.zones;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.Replica;
 import interisland.dns.Delta;
@@ -52,16 +53,32 @@ public final class DeferredLeaps {
     setLeapt(apex, Math.min(leapt(apex), leaps() - leap));
   }
 
-  /** The island numbers the zone from now on. A signed one cannot leap. */
+  /** Refuses if no serial is newer than all that the zone may have shown (RFC 1982). */
+  public void requireNewerSerial(Zone zone) {
+    if (owed(zone) >= Integer.MAX_VALUE) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island's restores add up to half the range of serials, so no leap is safe for %s."
+                  + " Save its records and give --drop. Then use `zone add --keep-serial`, with a serial above the last that was served")
+              .formatted(zone.apex()));
+    }
+  }
+
+  /** The island numbers the zone from now on. {@link #requireNewerSerial} comes first. */
   public void takeOver(Zone zone) {
-    int owed = Math.clamp(leaps() - leapt(zone.apex()), 0, Serials.MAX_LEAP);
+    long owed = owed(zone);
     setLeapt(zone.apex(), 0);
-    if (owed > 0 && !Admission.isSigned(zone)) {
+    if (owed > 0) {
       Draft draft = ledger.draft(zone.apex());
-      int next = Serials.of(draft.soa()) + owed;
+      int next = Serials.of(draft.soa()) + (int) owed;
       draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
       ledger.commit(draft);
     }
+  }
+
+  /** A signed zone cannot leap. */
+  private long owed(Zone zone) {
+    return Admission.isSigned(zone) ? 0 : leaps() - leapt(zone.apex());
   }
 
   /** The sum of the island's leaps that the zone's serial is known to be past. */
