@@ -169,9 +169,10 @@ final class FollowedZones {
       leaps.requireNewerSerial(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
+    boolean vouchedFor = !isRestored(apex);
     settle(apex);
     if (zone != null && !drop) {
-      leaps.takeOver(zone);
+      leaps.takeOver(zone, vouchedFor);
     }
   }
 
