@@ -115,6 +115,12 @@ final class FollowedZones {
     return restored.get(apex) != null;
   }
 
+  /** Below format 4 a restore leaves no mark but that the zone is withheld. */
+  boolean awaitsComparison(Name apex) {
+    Zone zone = get(apex);
+    return isRestored(apex) || (zone != null && zone.info().behind());
+  }
+
   /** Puts a zone that is here already under a source, in place of the old one if any. */
   void attach(Source source, @Nullable Source old) {
     Zone zone = get(source.apex());
@@ -160,11 +166,13 @@ final class FollowedZones {
           "no primary has confirmed %s since the restore, so clients may have seen a later serial. Accept that with `interisland rewind %1$s`, or give --drop"
               .formatted(apex));
     } else if (zone != null) {
+      leaps.requireNewerSerial(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
+    boolean vouchedFor = !isRestored(apex);
     settle(apex);
     if (zone != null && !drop) {
-      leaps.takeOver(zone);
+      leaps.takeOver(zone, vouchedFor);
     }
   }
 

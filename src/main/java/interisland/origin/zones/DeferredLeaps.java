@@ -1,11 +1,17 @@
 package interisland.origin.zones;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.Replica;
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.serial.ReusedSerials;
+import interisland.origin.serial.WaitingLeaps;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -31,7 +37,8 @@ public final class DeferredLeaps {
 
   /** A zone that the island has numbered begins to follow a primary. */
   public void follow(Zone zone) {
-    setLeapt(zone.apex(), zone.info().behind() ? 0 : leaps());
+    long leapt = leaps() - WaitingLeaps.take(replica, zone);
+    setLeapt(zone.apex(), zone.info().behind() ? Math.min(0, leapt) : leapt);
   }
 
   /** Adds a followed zone. */
@@ -52,16 +59,41 @@ public final class DeferredLeaps {
     setLeapt(apex, Math.min(leapt(apex), leaps() - leap));
   }
 
-  /** The island numbers the zone from now on. A signed one cannot leap. */
-  public void takeOver(Zone zone) {
-    int owed = Math.clamp(leaps() - leapt(zone.apex()), 0, Serials.MAX_LEAP);
-    setLeapt(zone.apex(), 0);
-    if (owed > 0 && !Admission.isSigned(zone)) {
-      Draft draft = ledger.draft(zone.apex());
-      int next = Serials.of(draft.soa()) + owed;
-      draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
-      ledger.commit(draft);
+  /** Refuses if no serial is newer than all that the zone may have shown (RFC 1982). */
+  public void requireNewerSerial(Zone zone) {
+    if (owed(zone) >= Integer.MAX_VALUE) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island's restores add up to half the range of serials, so no leap is safe for %s."
+                  + " Save its records and give --drop. Then use `zone add --keep-serial`, with a serial above the last that was served")
+              .formatted(zone.apex()));
     }
+  }
+
+  /**
+   * The island numbers the zone from now on. The leap waits for its first change if its primary has
+   * vouched for its serial, and no later one is known to have been shown. {@link
+   * #requireNewerSerial} comes first.
+   */
+  public void takeOver(Zone zone, boolean vouchedFor) {
+    int owed = (int) Math.max(0, owed(zone));
+    setLeapt(zone.apex(), 0);
+    if (owed == 0) {
+      return;
+    }
+    Rr soa = requireNonNull(zone.soa());
+    if (vouchedFor && !ReusedSerials.has(replica.store(), zone.apex(), Serials.of(soa) + 1)) {
+      WaitingLeaps.set(replica, zone, owed);
+      return;
+    }
+    Draft draft = ledger.draft(zone.apex());
+    draft.apply(new Delta(Serials.with(soa, Serials.of(soa) + owed), List.of(), List.of()));
+    ledger.commit(draft);
+  }
+
+  /** A signed zone cannot leap. */
+  private long owed(Zone zone) {
+    return Admission.isSigned(zone) ? 0 : leaps() - leapt(zone.apex());
   }
 
   /** The sum of the island's leaps that the zone's serial is known to be past. */
