@@ -534,19 +534,19 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restore_in_a_move_removes_unexported_zone` | fixed | [notes](bugs/restore_in_a_move_removes_unexported_zone.md) |
 | `bad_manifest_loses_lone_gateway` | fixed | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
 | `one_expired_name_keeps_raising_resolver_failing` | fixed | [notes](bugs/one_expired_name_keeps_raising_resolver_failing.md) |
-| `nsd_stays_behind_after_serial_wraps` | partly fixed | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
+| `nsd_stays_behind_after_serial_wraps` | fixed | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
 | `answered_ticket_stays_refused_after_name_shrinks` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
 | `use_takes_back_names_drop` | fixed | [notes](bugs/use_takes_back_names_drop.md) |
 | `answered_ticket_stays_refused_after_no_room` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
 | `undone_move_after_restore_shows_older_serial` | partly fixed | [notes](bugs/undone_move_after_restore_shows_older_serial.md) |
 | `witness_behind_hub_loses_note_in_two_restores` | fixed | [notes](bugs/witness_behind_hub_loses_note_in_two_restores.md) |
 | `load_undoes_update_after_restore_by_0_3` | fixed | [notes](bugs/load_undoes_update_after_restore_by_0_3.md) |
-| `nsd_hangs_up_at_the_wrap` | open | [notes](bugs/nsd_hangs_up_at_the_wrap.md) |
+| `nsd_hangs_up_at_the_wrap` | fixed | [notes](bugs/nsd_hangs_up_at_the_wrap.md) |
 | `removal_after_restore_orders_a_harmful_load` | fixed | [notes](bugs/removal_after_restore_orders_a_harmful_load.md) |
 | `link_lossy_outlasts_the_loss` | fixed | [notes](bugs/link_lossy_outlasts_the_loss.md) |
 | `first_miss_at_restored_island_bars_one_way_link` | fixed | [notes](bugs/first_miss_at_restored_island_bars_one_way_link.md) |
-| `capped_leap_at_primary_remove_repeats_serials` | open | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
-| `primary_removed_and_added_is_never_followed` | open | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
+| `capped_leap_at_primary_remove_repeats_serials` | fixed | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
+| `primary_removed_and_added_is_never_followed` | partly fixed | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `forgotten_zone_is_dropped_behind_old_hub` | open; a fix failed | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
 | `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
 | `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |
@@ -556,6 +556,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restored-before-an-untold-move` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `corrected-clock-of-older-origin` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `refusal-of-a-grown-name-lapses` | open | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
+| `old_backup_is_not_compared_whole` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -672,7 +673,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K114. A streamed HTTP/2 upload has a bad line. The client sees a reset, and not the error that says how many lines were saved. | fixed: `http2_upload_loses_its_error` |  |
 | K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | fixed | [notes](bugs/k115-ordinary-input.md) |
 | K116. A lone survivor of an island cannot be backed up, and its zones cannot be exported. | a feature or speed, and left |  |
-| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | partly fixed: `nsd_hangs_up_at_the_wrap` | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
+| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | fixed for NSD; a silent secondary is left | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
 | K118. In a federation of 1,000 simulated islands, 271 of 33,933 updates from islands other than Earth arrived later than 1.2 times the plan's earliest time. The cause was not isolated. | a feature or speed, and left |  |
 | K119. Simulation seeds 208854, 314804, 325179 and 417154 fail, and about one seed in 10,000 fails in all. After the last fix only 90 seeds and those of the unit suite were run. | open; about the checks |  |
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |
