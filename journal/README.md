@@ -546,7 +546,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `link_lossy_outlasts_the_loss` | fixed | [notes](bugs/link_lossy_outlasts_the_loss.md) |
 | `first_miss_at_restored_island_bars_one_way_link` | fixed | [notes](bugs/first_miss_at_restored_island_bars_one_way_link.md) |
 | `capped_leap_at_primary_remove_repeats_serials` | fixed | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
-| `primary_removed_and_added_is_never_followed` | partly fixed | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
+| `primary_removed_and_added_is_never_followed` | open; a fix was undone | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `forgotten_zone_is_dropped_behind_old_hub` | open; a fix failed | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
 | `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
 | `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |

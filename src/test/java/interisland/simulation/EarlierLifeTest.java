@@ -443,19 +443,17 @@ class EarlierLifeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped) {
+  @CsvSource({"false, 1005", "true, 1006"})
+  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped, int expected) {
     start(Neighbour.NOTHING);
     restore(backUp());
     copy(SHOP, 5);
     order("earth", new UpstreamCommand.Unfollow(SHOP, dropped));
     if (dropped) {
       add(SHOP, 1);
-    } else {
-      assertThat(setSerial(SHOP, 6)).isNull();
     }
     world.run(1000);
-    assertThat(serialOf(SHOP)).isEqualTo(1006);
+    assertThat(serialOf(SHOP)).isEqualTo(expected);
   }
 
   @Test

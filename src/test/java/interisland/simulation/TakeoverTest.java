@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.external.xfr.Server;
@@ -14,22 +13,14 @@ import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.origin.update.Applied;
-import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
-import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored island takes over a zone that has followed a primary, at serial 5. */
 class TakeoverTest {
@@ -66,137 +57,6 @@ class TakeoverTest {
     order(new UpstreamCommand.Unfollow(SHOP, true));
     add(300, true);
     assertThat(serial()).isEqualTo(300);
-  }
-
-  @Test
-  void theZoneCanFollowAgainUntilItsFirstChangeWhichLeaps() {
-    takeOverAfterARestore();
-    assertThat(serial()).isEqualTo(5);
-    order(new UpstreamCommand.Follow(SOURCE));
-    takeOver();
-    earth.machines().forEach(Machine::kill);
-    world.start();
-    assertThat(update(List.of()).serials()).containsEntry(SHOP, 5);
-
-    var both = List.of(transaction(hosts("a", 1)), transaction(hosts("b", 1)));
-    assertThat(world.await(gateway().updater().apply(both)).serials()).containsEntry(SHOP, 1007);
-    order(new UpstreamCommand.Follow(SOURCE));
-    takeOver();
-    assertThat(update(hosts("c", 1)).serials()).containsEntry(SHOP, 1008);
-  }
-
-  @Test
-  void aLargeTransactionLeapsToo() {
-    takeOverAfterARestore();
-    assertThat(update(hosts("h", 20_000)).serials()).containsEntry(SHOP, 1006);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"6, 1006", "1005, 1006", "5000, 5000"})
-  void aChosenSerialStandsOnlyPastTheLeap(int chosen, int expected) {
-    takeOverAfterARestore();
-    assertThat(update(List.of(zone(SHOP, chosen).soa())).serials()).containsEntry(SHOP, expected);
-  }
-
-  @Test
-  void aSignedVersionMustBePastTheLeap() {
-    takeOverAfterARestore();
-    Rr signature = RecordText.parse("shop.earth. 60 IN RRSIG SOA 13 2 60 9 1 1 shop.earth. AQNR");
-    assertThat(update(List.of(zone(SHOP, 6).soa(), signature)).refusal())
-        .hasMessageContaining("above 1005");
-    assertThat(update(List.of(zone(SHOP, 1006).soa(), signature)).serials())
-        .containsEntry(SHOP, 1006);
-  }
-
-  @Test
-  void aZoneThatIsRemovedUnchangedLeapsWhenItIsAdded() {
-    takeOverAfterARestore();
-    order(new OwnZoneCommand.Remove(SHOP));
-    add(1, false);
-    assertThat(serial()).isEqualTo(1006);
-    assertThat(update(hosts("a", 1)).serials()).containsEntry(SHOP, 1007);
-  }
-
-  @Test
-  void aRestoreMakesTheLeapThatWaitedInItsBackup() {
-    takeOverAfterARestore();
-    Path backup = backUp();
-    update(hosts("a", 1));
-    world.site("mars").machines().forEach(Machine::kill);
-    restore(backup, 100);
-    assertThat(serial()).isEqualTo(1105);
-    assertThat(update(hosts("a", 1)).serials()).containsEntry(SHOP, 1106);
-  }
-
-  @Test
-  void aRestoreAsksForASerialOnceTheTwoLeapsAreNotSafe() {
-    takeOverAfterARestore();
-    Path backup = backUp();
-    int leap = Integer.MAX_VALUE - 999;
-    assertThatThrownBy(() -> restore(backup, leap)).hasMessageContaining("--serial");
-    earth.restore(backup, earth.machines(), leap, Map.of(SHOP, 50));
-    world.run(40_000);
-    assertThat(update(hosts("a", 1)).serials()).containsEntry(SHOP, 51);
-  }
-
-  /** The lost time held the same orders, and an update that Mars heard of. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theLeapDoesNotWaitOnceALaterSerialIsKnown(boolean heardFirst) {
-    copy();
-    Path backup = backUp();
-    takeOver();
-    update(hosts("a", 1));
-    world.run(20_000);
-    world.site("mars").machines().forEach(Machine::kill);
-    restore(backup, 200_000_000);
-    order(new UpstreamCommand.Advance(SOURCE, 5, new byte[0], world.now()));
-    if (!heardFirst) {
-      takeOver();
-      assertThat(serial()).isEqualTo(5);
-    }
-    world.site("mars").machines().forEach(Machine::start);
-    world.run(120_000);
-    if (heardFirst) {
-      takeOver();
-    }
-    assertThat(serial()).isEqualTo(200_000_005);
-    assertThat(update(hosts("b", 1)).serials()).containsEntry(SHOP, 200_000_006);
-  }
-
-  @Test
-  void aNeighbourThatHoldsThePrimarysSerialOnlyLengthensTheLeap() {
-    Path backup = backUp();
-    copy();
-    world.run(20_000);
-    world.site("mars").machines().forEach(Machine::kill);
-    restore(backup, 1000);
-    copy();
-    takeOver();
-    world.site("mars").machines().forEach(Machine::start);
-    world.run(120_000);
-    assertThat(serial()).isEqualTo(5);
-    assertThat(update(hosts("a", 1)).serials()).containsEntry(SHOP, 100_000_006);
-  }
-
-  private void takeOverAfterARestore() {
-    restore(backUp(), 1000);
-    copy();
-    takeOver();
-  }
-
-  private static List<Rr> hosts(String stem, int count) {
-    return IntStream.range(0, count)
-        .mapToObj(i -> RecordText.parse(stem + i + ".shop.earth. 60 IN A 10.0.0.1"))
-        .toList();
-  }
-
-  private static Transaction transaction(List<Rr> adds) {
-    return new Transaction(SHOP, List.of(), adds);
-  }
-
-  private Applied update(List<Rr> adds) {
-    return world.await(gateway().updater().apply(List.of(transaction(adds))));
   }
 
   private void followThroughRestores(int leap) {

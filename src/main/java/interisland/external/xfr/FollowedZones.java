@@ -169,10 +169,9 @@ final class FollowedZones {
       leaps.requireNewerSerial(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
-    boolean vouchedFor = !isRestored(apex);
     settle(apex);
     if (zone != null && !drop) {
-      leaps.takeOver(zone, vouchedFor);
+      leaps.takeOver(zone);
     }
   }
 

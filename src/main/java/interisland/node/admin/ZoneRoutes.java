@@ -16,7 +16,6 @@ import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.Endings;
@@ -222,8 +221,7 @@ public final class ZoneRoutes implements RouteGroup {
       if (delta.isPresent() && !force && !dryRun) {
         guard.checkLoad(held, file, delta.get());
       }
-      Applied applied = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
-      Refusal refusal = applied == null ? null : applied.refusal();
+      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
           && attempt < LOAD_ATTEMPTS) {
@@ -235,11 +233,6 @@ public final class ZoneRoutes implements RouteGroup {
         guard.noteLoad(held, delta.isPresent());
       }
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
-      if (applied != null) {
-        // The zone may have made a leap that it owed.
-        Rr soa = Serials.with(shown.soa(), requireNonNull(applied.serials().get(apex)));
-        shown = new Delta(soa, shown.deletes(), shown.adds());
-      }
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
       return;
     }
@@ -255,10 +248,10 @@ public final class ZoneRoutes implements RouteGroup {
     }
   }
 
-  private Applied apply(Delta delta, Zone base) {
+  private @Nullable Refusal apply(Delta delta, Zone base) {
     List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
     var transaction = new Transaction(delta.apex(), delta.deletes(), adds, base.head().chain());
-    return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE);
+    return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE).refusal();
   }
 
   private void set(Call call) throws IOException {

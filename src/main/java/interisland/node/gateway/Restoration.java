@@ -19,7 +19,6 @@ import interisland.origin.serial.RestoredSerials.Reached;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
-import interisland.origin.serial.WaitingLeaps;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
 import interisland.zone.Claim;
@@ -189,11 +188,7 @@ public record Restoration(
   private Renewed renew(Island made, Zone zone) {
     // A primary elsewhere owns the serial of a zone that follows it, and must confirm it first.
     boolean waits = !SerialGuard.isNumberedBy(island, zone);
-    Integer chosen = serials.get(zone.apex());
-    int next =
-        chosen != null
-            ? chosen
-            : serial(zone) + (waits ? 0 : WaitingLeaps.withRestore(made.state(), zone, leap));
+    int next = serials.getOrDefault(zone.apex(), serial(zone) + (waits ? 0 : leap));
     if (next != serial(zone)) {
       Admission.checkUnsigned(
           zone,

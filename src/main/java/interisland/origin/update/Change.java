@@ -1,14 +1,11 @@
 package interisland.origin.update;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Admission;
-import interisland.zone.Zone;
 import interisland.zone.ZoneRules;
 import interisland.zone.journal.Draft;
 import java.util.ArrayList;
@@ -23,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -68,7 +64,6 @@ final class Change {
   private final Map<Name, Owned> owners = new LinkedHashMap<>();
   private @Nullable Map<Name, Integer> vanishing;
   private Rr soa;
-  private int leap;
 
   /** The island's format settles the rules, so that all its nodes reach the same result. */
   Change(Draft draft, int format) {
@@ -88,13 +83,6 @@ final class Change {
     ZoneRules.checkSoa(apex, next);
     int serial = Serials.of(draft.soa());
     soa = Serials.isNewer(Serials.of(next), serial) ? next : Serials.with(next, serial);
-  }
-
-  /** If it is the first change since this version, its serial passes that one's by over a leap. */
-  void leapFrom(Zone committed, ToIntFunction<Zone> owed) {
-    if (Serials.of(draft.soa()) == Serials.of(requireNonNull(committed.soa()))) {
-      leap = owed.applyAsInt(committed);
-    }
   }
 
   /** The name's records but the SOA, sorted by type. The caller may remove some. */
@@ -148,6 +136,7 @@ final class Change {
   /** The same for the last step of a large transaction. */
   void apply(Signatures.Earlier earlier) {
     Delta delta = exact(this::judgeDname);
+    int serial = Serials.of(draft.soa());
     if (!delta.deletes().isEmpty()
         || !delta.adds().isEmpty()
         || !soa.equals(draft.soa())
@@ -155,22 +144,9 @@ final class Change {
       if (strict) {
         Signatures.check(draft, soa, delta, this::standing, earlier);
       }
-      draft.apply(new Delta(nextSoa(), delta.deletes(), delta.adds()));
+      Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
+      draft.apply(new Delta(next, delta.deletes(), delta.adds()));
     }
-  }
-
-  private Rr nextSoa() {
-    int serial = Serials.of(draft.soa());
-    if (Serials.of(soa) - serial > leap) {
-      return soa;
-    }
-    if (leap > 0 && Admission.isSigned(standing(apex))) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the serial of %s must leap, as this island was restored; sign it with a serial above %s"
-              .formatted(apex, Integer.toUnsignedString(serial + leap)));
-    }
-    return Serials.with(soa, serial + leap + 1);
   }
 
   /** Adds the edits to the draft as a piece of a larger transaction, and notes what is in doubt. */

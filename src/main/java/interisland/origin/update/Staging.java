@@ -65,7 +65,7 @@ final class Staging {
   private final Replica replica;
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
-  private final Consumer<Change> makeShowable;
+  private final Consumer<Change> checkShowable;
   private final Doubts doubts;
   private final LeaderTask expiry;
   private @Nullable Slot slot;
@@ -77,8 +77,8 @@ final class Staging {
       Replica replica,
       Ledger ledger,
       Consumer<Name> checkUpdatable,
-      Consumer<Change> makeShowable) {
-    this.makeShowable = makeShowable;
+      Consumer<Change> checkShowable) {
+    this.checkShowable = checkShowable;
     this.replica = replica;
     this.ledger = ledger;
     this.checkUpdatable = checkUpdatable;
@@ -122,7 +122,7 @@ final class Staging {
       }
       Change change = Transaction.read(new ByteReader(part.bytes())).over(draft, replica.format());
       if (part.last()) {
-        makeShowable.accept(change);
+        checkShowable.accept(change);
         doubts.settle(draft, change);
         ledger.commit(draft);
         save(null);

@@ -11,7 +11,6 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
-import interisland.origin.serial.WaitingLeaps;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -37,7 +36,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
-    staging = new Staging(replica, ledger, this::checkUpdatable, this::makeShowable);
+    staging = new Staging(replica, ledger, this::checkUpdatable, this::checkShowable);
     receipts = new Receipts(replica);
   }
 
@@ -122,7 +121,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         Transaction transaction = Transaction.read(in);
         Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
         Change change = transaction.over(draft, replica.format());
-        makeShowable(change);
+        checkShowable(change);
         change.apply();
         serials.put(transaction.zone(), Serials.of(draft.soa()));
       }
@@ -150,7 +149,9 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private Object dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
     try {
       return update.applyTo(
-          drafts.computeIfAbsent(update.zone(), this::draft), replica.format(), this::makeShowable);
+          drafts.computeIfAbsent(update.zone(), this::draft),
+          replica.format(),
+          this::checkShowable);
     } catch (Refusal refusal) {
       return refusal;
     }
@@ -179,18 +180,14 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     }
   }
 
-  /**
-   * An acknowledgement states a serial. So a zone that is held back takes only what frees it, and
-   * one that owes a leap makes it.
-   */
-  private void makeShowable(Change change) {
+  /** An acknowledgement states a serial, so a zone that is held back takes only what frees it. */
+  private void checkShowable(Change change) {
     Zone zone = requireNonNull(replica.zones().snapshot().get(change.soa().owner()));
     if (replica.format() > 3
         && SerialGuard.isHeldBack(replica.island(), zone)
         && !change.signsNewVersion()) {
       throw SignerWaits.refusal(zone.apex());
     }
-    change.leapFrom(zone, committed -> WaitingLeaps.of(replica, committed));
   }
 
   private void checkUpdatable(Name apex) {

@@ -1,17 +1,12 @@
 package interisland.origin.zones;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.Replica;
 import interisland.dns.Delta;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.origin.serial.ReusedSerials;
-import interisland.origin.serial.WaitingLeaps;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -37,8 +32,7 @@ public final class DeferredLeaps {
 
   /** A zone that the island has numbered begins to follow a primary. */
   public void follow(Zone zone) {
-    long leapt = leaps() - WaitingLeaps.take(replica, zone);
-    setLeapt(zone.apex(), zone.info().behind() ? Math.min(0, leapt) : leapt);
+    setLeapt(zone.apex(), zone.info().behind() ? 0 : leaps());
   }
 
   /** Adds a followed zone. */
@@ -70,25 +64,16 @@ public final class DeferredLeaps {
     }
   }
 
-  /**
-   * The island numbers the zone from now on. The leap waits for its first change if its primary has
-   * vouched for its serial, and no later one is known to have been shown. {@link
-   * #requireNewerSerial} comes first.
-   */
-  public void takeOver(Zone zone, boolean vouchedFor) {
-    int owed = (int) Math.max(0, owed(zone));
+  /** The island numbers the zone from now on. {@link #requireNewerSerial} comes first. */
+  public void takeOver(Zone zone) {
+    long owed = owed(zone);
     setLeapt(zone.apex(), 0);
-    if (owed == 0) {
-      return;
+    if (owed > 0) {
+      Draft draft = ledger.draft(zone.apex());
+      int next = Serials.of(draft.soa()) + (int) owed;
+      draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
+      ledger.commit(draft);
     }
-    Rr soa = requireNonNull(zone.soa());
-    if (vouchedFor && !ReusedSerials.has(replica.store(), zone.apex(), Serials.of(soa) + 1)) {
-      WaitingLeaps.set(replica, zone, owed);
-      return;
-    }
-    Draft draft = ledger.draft(zone.apex());
-    draft.apply(new Delta(Serials.with(soa, Serials.of(soa) + owed), List.of(), List.of()));
-    ledger.commit(draft);
   }
 
   /** A signed zone cannot leap. */

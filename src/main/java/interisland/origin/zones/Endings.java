@@ -15,7 +15,6 @@ import interisland.origin.serial.LastShown;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.serial.WaitingLeaps;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -190,7 +189,7 @@ public final class Endings {
 
   /** Removes an own zone. */
   public void end(Zone zone) {
-    end(zone, leaps() - WaitingLeaps.take(replica, zone));
+    end(zone, leaps());
   }
 
   void end(Zone zone, long leapt) {

@@ -9,7 +9,6 @@ import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.serial.WaitingLeaps;
 import interisland.origin.zones.DeferredLeaps;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
@@ -111,12 +110,6 @@ final class ShortLeaps {
       new DeferredLeaps(context.replica(), context.ledger()).owe(apex, next - present);
       return;
     }
-    int waiting = WaitingLeaps.of(context.replica(), zone);
-    int leap = Math.max(waiting, next - present);
-    if (waiting > 0 && Serials.isAtLeast(present, told)) {
-      WaitingLeaps.set(context.replica(), zone, leap);
-      return;
-    }
     boolean chosen = registry.settings.chosenSerials.contains(apex);
     if (next != present
         && !chosen
@@ -124,7 +117,7 @@ final class ShortLeaps {
         && (!zone.info().withheld() || LapsedZones.has(context.store(), apex))
         && !Admission.isSigned(zone)) {
       Draft draft = context.ledger().draft(apex);
-      draft.apply(new Delta(Serials.with(draft.soa(), present + leap), List.of(), List.of()));
+      draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
       context.ledger().commit(draft);
     }
   }
