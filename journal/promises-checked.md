@@ -104,6 +104,24 @@ These leads were not followed:
 - On three starved cores, an island refused lookups for about 50 s after a power cut.
 - By reading: a resent update that was applied may get REFUSED if the disk has nearly filled, and names that share a bit in `Usage` may outlive 45 days.
 
+## Checks at 4801db56
+
+| part | how | result |
+|---|---|---|
+| [every promise](promises-at-4801db56.md) | eight records by a new recorder and judge, with 300,000 answers, 17,990 saved updates and 11,996 tickets, beside BIND, Knot, NSD and a failing resolver; some 30 single probes | no loss or older serial; three scripts of wrong answers to tickets, all in 0.3.0 too |
+| upgrades and runbooks | six federations upgraded from 0.1, 0.2 and 0.3, three in part during a cut; folders, backups and salvages of all three releases | the old data was whole in 9 of 9; three scripts, two of them caused by earlier fixes |
+| clients and their files | 11 random runs with 50,087 answers against a model; 497 updates, 3,864 lookups and some 730 zone files against BIND; 234 variants of saved files | no wrong answer or silent misreading; three scripts, all in 0.3.0 too |
+
+These leads were not followed:
+
+- Held names miss for 0.3 to 1 s as a subscription's copy lands, and for about 80 ms at `zone add` or `zone remove`. One try to make that last through a blackout failed.
+- `update -` fails on JSON that is spread over lines and pauses for 30 s, with a message that names no cause.
+- A fresh export that edits a record which an update added is refused with the advice to edit a fresh export.
+- `salvage` without `--accept-loss` rewrites RocksDB's own files. The zones were the same afterwards.
+- After an upgrade from 0.1, `astray` still said that two gateways answered nothing, though they answered.
+- After a restart, DNS answered while HTTP still refused a connection.
+- One record whose origin ran 0.3.0 refused names in a move.
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.
