@@ -11,3 +11,5 @@ Script: `capped_leap_at_primary_remove_repeats_serials`. Found by the independen
 **Tests.** `TakeoverTest.aFollowedZoneMakesLeapsOfOverTwoThousandMillionInFull` and `aFollowedZoneIsNotTakenOverOnceNoLeapIsSafe`.
 
 **Cost.** Past that sum, taking a zone over needs `primary remove --drop` and `zone add --keep-serial`, and its names miss in between.
+
+**An independent check of the fix reports:** "The script passes. With leaps of 2,200 million the order was refused, the zone went on following, and `--drop` with `zone add --keep-serial` worked."

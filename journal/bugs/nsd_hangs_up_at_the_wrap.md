@@ -11,3 +11,5 @@ Script: `nsd_hangs_up_at_the_wrap`. Found by the independent check of [the first
 **Test.** `TransfersTest.soDoesOneThatHangsUpBeforeTheLastStep`.
 
 **Cost.** Any secondary whose transfer across the wrap is cut twice gets the whole zone at its third try, and misses the serials between.
+
+**An independent check of the fix reports:** "The script passes, and so does a variant with 10 updates of 200 records each; NSD had the zone after two rejected transfers. NSD also followed a leap across the wrap."

@@ -2,7 +2,7 @@
 
 Found by reading the manual against the code.
 
-**How it showed.** The manual says that a followed zone is compared whole after a restore. From a backup of format 3, a primary that had gone back and used its serials again confirmed the zone by its SOA, or led it on by IXFR, and wrong records stayed until the next periodic comparison.
+**How it showed.** The manual says that a followed zone is compared whole after a restore. After a restore by 0.3, a primary that had gone back and used its serials again confirmed the zone by its SOA, or led it on by IXFR, and wrong records stayed until the next periodic comparison.
 
 **Cause.** The mark that asks for the comparison is stored only from format 4.
 
@@ -13,3 +13,5 @@ Found by reading the manual against the code.
 **Cost.** One AXFR of each such zone and catalog.
 
 **Limits.** A leader of 0.3 confirms a zone as it always did. `rewind` below format 4 shows the zone and ends the wait for the comparison, so the periodic one is the next. A catalog with an unchanged SOA is read whole only on entering format 4.
+
+**An independent check of the fix reports:** "With a real backup that 0.3 restored and this version then ran, a primary that had reused its serials was caught, where the earlier code served wrong records, and a catalog was read whole. A backup of 0.3 that this version restores was compared whole before the fix too, since that restore enters format 4 first."

@@ -17,3 +17,5 @@ Script: `primary_removed_and_added_is_never_followed`. Found by the independent 
 | `leap_waits_though_a_later_serial_was_told` | A replica refused the zone under `older-serial` until it changed. |
 
 The bug itself raises an alarm and has a cure, so the leap at the order is back. The first row holds against any leap that waits: the island cannot tell a repeated takeover from a first one.
+
+**An independent check of the fix reports:** "The script passes, and the first change leapt by RFC 2136, batch, load, large load and signed load, after a second restore, a salvage or a late neighbour, and on three gateways. But the deferral caused three new bugs: a move loses the leap and a secondary mixes histories, repeating the order no longer mends the serial, and the leap waits though a later serial was told."
