@@ -30,3 +30,5 @@ If a path is taken out of `zones` and its files are deleted too, nothing says wh
 The script `edit_of_zones_passes_for_a_move` shows a path that is replaced by another of the same name.
 
 **An independent check reports:** "I upgraded from 0.3.0, went back, replaced a member, replaced a plan, added a party, exported, added and removed a zone and moved the site folder, and all held but the move, which raises a lasting false alarm (moved_site_folder_raises_false_alarm)."
+
+**An independent check of the fix reports:** "I edited, emptied, half wrote, deleted, linked and renamed ION and HDTN plans under a running gateway, restarted it and replaced the plan. Each alarm came and cleared as documented, and a mere touch raised none."

@@ -15,3 +15,5 @@ Found by the simulation, seed 600569 at commit 00babdba. **Fixed where a majorit
 **What remains.** With one clock on each side and the third member down, the gateway still waits 5 s for that member. Its peer may be the wrong one, after an outage, and taking that word alone would show old answers as fresh.
 A peer that has run all along could say so, but a report has no field for it, and it would not help after a power cut, as in the seed. The simulation's check is unchanged, so seeds can still fail in this way.
 `KnownBugsTest.aGatewayThatStartsWithItsClockAheadAnswersAtOnceThoughAnotherIsDown`, in `simulation`, is expected to fail.
+
+**An independent check of the fix reports:** "On real processes a gateway with a fast clock answered as soon as its status showed it had joined, against over 3.5 s later before the fix and beside a gateway of 0.3.0. In 16 restarts and outages of three and five gateways with a minority of wrong clocks, the restarted fast gateways and, after outages, those with right clocks gave the right age from their first answer."

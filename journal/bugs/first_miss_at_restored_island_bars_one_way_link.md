@@ -16,3 +16,5 @@ An island that reads such fragments acknowledges at least one, so an ordinary fi
 If a later message overtakes all the first ones and is acknowledged alone, they are sent twice.
 
 **Rejected.** Sending them again as soon as the epoch is known would repeat what is in flight at every first contact.
+
+**An independent check of the fix reports:** "The script passes. With 300 misses the first took 21 s and later ones 9 s (92 s and 16 s before the fix), also with both islands restored, the source's leader killed, or 20% loss; restoring again after they had met gave 19 s and 9 s."

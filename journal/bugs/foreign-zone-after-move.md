@@ -11,3 +11,5 @@ Found by the simulation, seed 601353 at commit 00babdba.
 **Test.** `BusyMoveTest.norDoesOneThatOvertakesTheFirstAnswers`, which failed before the fix. `aChangeThatCrossesTheMoveRaisesNoAlarm` lets the answers arrive first, and passes.
 
 **Attempts that did not show it.** One preloaded name that changes each second while the zone moves, and the same across a second move.
+
+**An independent check of the fix reports:** "The fix causes a new false alarm, when an origin's first ordinary answer crosses a move (a find). The overtaking change that it was meant for did not show on separate processes before the fix."

@@ -17,5 +17,7 @@ Each read still asks again, so the records come back. The refusal of an unprompt
 
 **Cost.** For up to 30 s, a read can give `refused` though the name has shrunk, or its resolver has room again. A new ticket that was issued at the read before would read so too.
 
-**Open: `refusal-of-a-grown-name-lapses`.** A read that follows no recent refusal gives 503, so a reader who calls seldom always gets that. Its inbox waits for a round trip, and for five minutes at most if it calls seldom.
+**Open: `refusal-of-a-grown-name-lapses`.** A read that follows no recent refusal gives 503, so a reader who calls seldom always gets that, and so do most reads where a round trip is over 30 s. Its inbox waits for a round trip, and for five minutes at most if it calls seldom.
 To do better, the origin must say when a refused name can be sent again. `aTicketThatIsSeldomReadIsRefusedToo` is expected to fail.
+
+**An independent check of the fix reports:** "The script and both scripts of the failed attempt pass, and the ticket recovered after a shrink with three gateways, a restart, a subscription and an origin of 0.3.0. With a round trip of 50 s, a ticket that was read every 3 s still gave 503 in 25 of 45 reads, so the open part also hits frequent readers on long links."

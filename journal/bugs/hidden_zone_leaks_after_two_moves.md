@@ -26,3 +26,5 @@ The cost is a wait for each island in between, whose orders are carried out agai
 The directory keeps only the latest statement on each party. An authority could state a suffix's earlier islands, which changes signed statements that 0.3 must pass on.
 
 **An independent check of the fix reports:** "Its script passes. A suffix that moves in two orders, with no owner in between, still leaks, and one that is narrowed during the wait holds public zones back for good (two finds, both old)."
+
+**An independent check of the fix reports:** "On separate processes two and three moves heard as one keep the zone hidden, and a public one is freed once the island in between is heard. It still leaks if part of the suffix returns, if the first island's list has the zone, or if the first heir never heard of its turn (three finds, all old)."

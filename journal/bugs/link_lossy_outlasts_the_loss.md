@@ -13,3 +13,5 @@ Script: `link_lossy_outlasts_the_loss`. Found by the independent check of the fi
 **Cost.** While little waits, a link that loses most packets can clear the alarm with 64 in a row between its bursts, where it took 128. One that carries only a few packets in five minutes can clear it by chance, as before.
 
 **Rejected.** A second, fixed sample of 128 packets would begin in the bad time, and so take up to twice as many.
+
+**An independent check of the fix reports:** "The script passes. Through a proxy the alarm stayed for 30 s each at 65% and 58% loss with little waiting, cleared in 9 s at 35%, and was raised again at 65%."

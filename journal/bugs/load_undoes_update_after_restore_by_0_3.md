@@ -11,3 +11,5 @@
 **Test.** `FiledVersionsTest.aZoneThatWasRestoredBeforeFormat4IsInNoFile`.
 
 **Cost.** On an island that an earlier version restored or rebuilt, each zone's first load after the upgrade needs a fresh export or `--force`, even if the zone was added later.
+
+**An independent check of the fix reports:** "Its script passes. The old file was also refused after 0.3.0's restore with --leap 1 or --serial and after its salvage, while a fresh export was taken, as was an untouched zone's file on an island that was never restored."

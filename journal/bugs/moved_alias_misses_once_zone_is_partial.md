@@ -19,3 +19,5 @@ That reads those held names once more. The tests are `aTargetInAnotherZoneIsKept
 and reading all of an island's held names at each such order would hold up updates. `soItIsIfThatZoneTurnsPartialByAnOrderOfItsOwn` is expected to fail.
 
 **An independent check of the first fix reports:** "Moved 12 held aliases (to a wildcard, a DNAME, a cut, an absent name, a loop, chains of 16 and 21) and unsubscribed in a blackout, with three gateways, a restart of all, later edits, and again with a 0.3.0 origin. All equalled the origin, except that a target of 600 kB, which is over the limit of K111, missed once the link was back."
+
+**An independent check of the fix reports:** "The script for a target in another zone passes, also with an origin of 0.3.0. Twelve aliases moved into other zones (wildcard, DNAME, cut, loop, absent name, a chain of 13) answered rightly on three gateways in a blackout, after a restart of all and after later edits, except that a target of 600 kB, over the limit of K111, missed once the link was back."

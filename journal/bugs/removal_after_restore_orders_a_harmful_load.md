@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **An option that lost.** A restore could carry over that the zone is in a file. That does nothing for a backup from before the export, which needs the right advice anyway. It would also let a move end on a file whose serial lacks the leap.
+
+**An independent check of the fix reports:** "Its script passes, and the refusal orders no load. A held-back zone whose suffix had returned was refused removal until it was exported, in two runs."

@@ -15,3 +15,5 @@
 **An option that lost.** A neighbour could also tell the serials of other origins' zones. That needs a new message that leaves hidden zones out, fails beside 0.3, and would show dead records under a newer serial.
 
 **What remains.** If the suffix has come back before the restored island hears of the move, it never holds the zone. That belongs to [`move-unheard-after-restore`](restored_old_origin_shows_older_serial.md), and `EarlierLifeTest.norIfItsSuffixReturnsBeforeThat` is expected to fail.
+
+**An independent check of the fix reports:** "Its script passes. The zone stayed held back through a second restore and a restart of three gateways, and the alarm's remedy brought it back at a higher serial."

@@ -17,3 +17,5 @@ In `HidingTest`, `aNoteOfAnEarlierEpochHidesNothingThatALaterOnePublished` fails
 **Cost.** For each restore after which the origin changed its patterns, every follower keeps one more note for good, and sends it with each opening at the origin.
 
 **Not taken.** Dropping the old note at the first one that is written out of doubt. The wait can end on the word of an island that never knew of the order, so that note may lack it too.
+
+**An independent check of the fix reports:** "Its script passes. Four restores from one backup, with hides and publications between them and a restart of the three-gateway hub, left the right zones hidden and public at all eight steps."
