@@ -110,7 +110,8 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
   private void settle(Origin origin, Early early) {
     origin.settle(early.name);
     boolean confirms = !isAhead(origin, early) && !hasLeft(origin, early);
-    listener.arrived(early.name, confirms ? Arrival.REPLY : Arrival.OTHER);
+    listener.arrived(
+        early.name, confirms ? Misses.arrival(replica, early.apex, early.name) : Arrival.OTHER);
   }
 
   /** The zone is gone or has another origin, so the reply confirms nothing that is shown. */

@@ -132,7 +132,7 @@ record LateReader(
         }
         arrivals.merge(
             name,
-            right ? Arrival.REPLY : Arrival.OTHER,
+            right ? Misses.arrival(replica, apex, name) : Arrival.OTHER,
             (first, second) -> first == second ? first : Arrival.OTHER);
         if (replica.format() < 3) {
           settle(origin, arrivals);

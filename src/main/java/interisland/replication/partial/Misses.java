@@ -1,7 +1,10 @@
 package interisland.replication.partial;
 
+import interisland.cluster.state.Replica;
 import interisland.dns.Name;
+import interisland.replication.partial.Partials.Arrival;
 import interisland.zone.Claim;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
@@ -18,6 +21,18 @@ final class Misses {
     boolean shown = zone != null && !zone.info().withheld() && format > 1;
     Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
     return resolver == null ? zone : resolver;
+  }
+
+  /**
+   * What a verdict that has taken effect in this zone is to the name's tickets. It confirms nothing
+   * while another zone denies the name here, since that zone has yet to hear of a new cut or of its
+   * own end.
+   */
+  static Arrival arrival(Replica replica, Name apex, Name name) {
+    int format = replica.format();
+    Zone shown = format > 3 ? source(replica.zones().snapshot(), name, format) : null;
+    Verdict other = shown == null || shown.apex().equals(apex) ? null : shown.verdict(name);
+    return other != null && other.kind() == Verdict.Kind.ABSENT ? Arrival.OTHER : Arrival.REPLY;
   }
 
   /** The name is here, and shows as soon as its zone has caught up. */

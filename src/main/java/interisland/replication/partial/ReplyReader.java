@@ -493,7 +493,9 @@ final class ReplyReader {
       }
     }
     if (item.asked()) {
-      listener.arrived(item.name(), origin.answered(item.name()) ? Arrival.REPLY : Arrival.OTHER);
+      boolean ends = origin.answered(item.name());
+      listener.arrived(
+          item.name(), ends ? Misses.arrival(replica, held.apex(), item.name()) : Arrival.OTHER);
     } else if (added && item.verdict() != null && origin.isOutstanding(item.name())) {
       listener.arrived(item.name(), Arrival.OTHER);
     }
