@@ -25,7 +25,10 @@ public final class UndoneUpdates {
   private final Set<Rr> adds;
 
   /** The load's additions that are more than a change of TTL, each by its data. */
-  private final Map<Rr, Rr> brought = new HashMap<>();
+  private final Map<Rr, Rr> brought;
+
+  /** Likewise its deletions. */
+  private final Map<Rr, Rr> taken;
 
   private final Set<String> undone = new LinkedHashSet<>();
 
@@ -34,8 +37,15 @@ public final class UndoneUpdates {
     soa = load.soa();
     deletes = new HashSet<>(load.deletes());
     adds = new HashSet<>(load.adds());
-    load.adds().forEach(record -> brought.put(withoutTtl(record), record));
-    load.deletes().forEach(record -> brought.remove(withoutTtl(record)));
+    brought = byData(adds, deletes);
+    taken = byData(deletes, adds);
+  }
+
+  private static Map<Rr, Rr> byData(Set<Rr> records, Set<Rr> except) {
+    Map<Rr, Rr> found = new HashMap<>();
+    records.forEach(record -> found.put(withoutTtl(record), record));
+    except.forEach(record -> found.remove(withoutTtl(record)));
+    return found;
   }
 
   /** Whether the load changes more than the serial. */
@@ -46,7 +56,12 @@ public final class UndoneUpdates {
   /** Takes an update, or a piece of one. */
   public void compare(Step step) {
     Delta update = step.delta();
-    update.adds().stream().filter(deletes::contains).forEach(lost -> undone.add("- " + lost));
+    for (Rr added : update.adds()) {
+      Rr lost = deletes.contains(added) ? added : taken.get(withoutTtl(added));
+      if (lost != null) {
+        undone.add("- " + lost);
+      }
+    }
     for (Rr deleted : update.deletes()) {
       Rr back = adds.contains(deleted) ? deleted : brought.get(withoutTtl(deleted));
       if (back != null) {

@@ -64,6 +64,17 @@ class UndoneUpdatesTest {
         .hasMessageEndingWith("+ " + back);
   }
 
+  @Test
+  void anAddedRecordIsGuardedAfterALoadHasChangedItsTtl() {
+    update(new Delta(soa(2, 60), List.of(), List.of(HOST)));
+    Rr held = RecordText.parse("host.earth. 30 IN A 10.0.0.1");
+    assertThatThrownBy(() -> load(new Delta(soa(9, 60), List.of(held), List.of()), true))
+        .hasMessageEndingWith("- " + held);
+    Rr longer = RecordText.parse("host.earth. 90 IN A 10.0.0.1");
+    assertThatCode(() -> load(new Delta(soa(9, 60), List.of(held), List.of(longer)), true))
+        .doesNotThrowAnyException();
+  }
+
   private void update(Delta delta) {
     Draft draft = ledger.draft(EARTH);
     draft.apply(delta);
