@@ -144,13 +144,14 @@ public record Restoration(
                     null);
               }
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
+              // The feeds list each zone in the epoch that it has by then.
+              made.outside().leap(leap);
               made.post().restored();
               made.feeds().restored();
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
               made.upstream().restored();
-              made.outside().leap(leap);
               Overrides.advance(state.zones(), time, leap);
               endings.leap(leap);
               state.finishEntry();

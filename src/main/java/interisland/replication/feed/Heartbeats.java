@@ -167,7 +167,7 @@ final class Heartbeats {
     change.delisted().forEach(id -> sorted.gone.add(requireNonNull(feed.catalog.get(id))));
     for (Listing listing : change.listed()) {
       Listing old = feed.catalog.get(listing.id());
-      if (old != null && !newEpoch && old.sameHistory(listing)) {
+      if (old != null && !newEpoch && goesOn(feed, old, listing)) {
         sorted.moved.add(listing);
         Holding holding = feed.holdings.get(old.id());
         if (holding != null) {
@@ -202,6 +202,11 @@ final class Heartbeats {
       served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
     }
     return sorted;
+  }
+
+  private boolean goesOn(Feed feed, Listing old, Listing listing) {
+    return old.sameHistory(listing)
+        || (context.replica().format() > 3 && old.isMendedBy(listing, feed.epoch()));
   }
 
   private boolean holdsNames(Feed feed, Name apex) {

@@ -65,6 +65,18 @@ record Listing(long id, Shape shape, long sequence, long confirmedAt) {
     return id == other.id && apex().equals(other.apex()) && shape.epoch() == other.shape.epoch();
   }
 
+  /**
+   * Whether the other only puts this one's epoch right. A restore by an earlier version listed a
+   * resolver's zone in the epoch that it then left.
+   */
+  boolean isMendedBy(Listing other, long listsEpoch) {
+    return id == other.id
+        && apex().equals(other.apex())
+        && !shape.whole()
+        && !other.shape.whole()
+        && other.shape.epoch() == listsEpoch;
+  }
+
   /** When this sequence was the newest by the origin's clock, given its heartbeat's time. */
   long trueAt(long beatTime) {
     return confirmedAt == ZoneInfo.WITH_ORIGIN ? beatTime : Math.min(confirmedAt, beatTime);

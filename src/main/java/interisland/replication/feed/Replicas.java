@@ -131,12 +131,19 @@ final class Replicas {
       makePartial(feed, listing, 0);
     } else if (mustShrink(feed, listing)) {
       shrink(feed, listing);
-    } else if (!zone.whole() && zone.head().epoch() != listing.shape().epoch()) {
+    } else if (!zone.whole() && !isOfListedEpoch(feed, listing, zone)) {
       makePartial(feed, listing, 0);
     } else {
       reinstate(feed, zone);
       refresh(feed, listing);
     }
+  }
+
+  /** A restore by an earlier version listed a resolver's zone in the epoch that it then left. */
+  private boolean isOfListedEpoch(Feed feed, Listing listing, Zone zone) {
+    long epoch = zone.head().epoch();
+    return epoch == listing.shape().epoch()
+        || (context.replica().format() > 3 && !listing.shape().whole() && epoch == feed.epoch());
   }
 
   private boolean mustShrink(Feed feed, Listing listing) {

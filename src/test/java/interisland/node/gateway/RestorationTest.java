@@ -15,6 +15,9 @@ import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.external.xfr.Server;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.Curves;
@@ -24,6 +27,7 @@ import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.ListedEpochs;
 import interisland.replication.partial.PartialCommand;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketReader;
@@ -86,6 +90,18 @@ class RestorationTest {
           give(override(1));
           assertThat(Restoration.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
         });
+  }
+
+  @Test
+  void aResolversZoneIsListedInTheNewEpoch() {
+    Server server = new Server("192.0.2.53", 53, null);
+    var open = new OutsideCommand.Open(new WayOut(SHOP, server, 3_600_000, 60, 100, List.of()));
+    open(
+        restore(form(ZONE, 0, List.of(open)), LEAP, Map.of()),
+        _ ->
+            assertThat(ListedEpochs.of(replica.state.store(), "earth"))
+                .hasSize(2)
+                .containsOnly(zone(SHOP).head().epoch()));
   }
 
   @Test
