@@ -437,6 +437,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     for (Name name : names) {
       Answer answer = partials.lookUp(name, Type.A);
       partials.pin(answer);
+      partials.keep(answer);
       if (answer.status() == Answer.Status.MISS) {
         (partials.want(answer.last(), Type.A, false, Turn.ORDERED) == null
                 ? result.refused()

@@ -358,6 +358,17 @@ public final class Partials implements StateModule<PartialCommand> {
     asking.expiry.use(answer);
   }
 
+  /** Lists an answer's names in whole replicas as held, so that they stay if those turn partial. */
+  public void keep(Answer answer) {
+    Zones zones = replica.zones().snapshot();
+    for (Name name : answer.chain()) {
+      Zone zone = replica.format() > 3 ? zones.enclosing(name) : null;
+      if (zone != null && zone.whole() && !zone.info().origin().equals(replica.island())) {
+        listAsHeld(new HeldName(zone.apex(), name), zone.info().origin());
+      }
+    }
+  }
+
   /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
   public void changed(Name apex, List<Name> names) {
     subscriptions.changed(apex, names);
