@@ -104,7 +104,7 @@ final class LogIssuer {
               fetch == null
                   ? Expectation.of(replica.clock().now())
                   : times.computeIfAbsent(fetch, tickets.partials::expectedAt);
-          result.complete(new TicketIssuer.Pending(granted.id(), expectedAt));
+          result.complete(new TicketIssuer.Pending(granted.id(), expectedAt, granted.spent()));
         }
       }
     }

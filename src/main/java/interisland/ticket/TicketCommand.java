@@ -76,8 +76,9 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    * It has a ticket.
    *
    * @param fetch null if the ticket is answered already
+   * @param spent whether it was answered before this command
    */
-  record Granted(String id, Partials.@Nullable Fetch fetch) implements Issued {}
+  record Granted(String id, Partials.@Nullable Fetch fetch, boolean spent) implements Issued {}
 
   /** It has none. */
   record Denied(Refusal refusal) implements Issued {}

@@ -374,12 +374,13 @@ public final class Tickets implements StateModule<TicketCommand> {
         return denied(Refusal.Reason.TOO_MANY, full);
       }
       Added added = add(application, fingerprint, ticket != null, answer);
-      return new TicketCommand.Granted(book.ids.id(added.ticket), added.fetch);
+      return new TicketCommand.Granted(book.ids.id(added.ticket), added.fetch, false);
     }
     boolean confirming = answer.status() != Answer.Status.MISS;
     return new TicketCommand.Granted(
         book.ids.id(ticket),
-        missed ? partials.want(answer.last(), question.type(), confirming) : null);
+        missed ? partials.want(answer.last(), question.type(), confirming) : null,
+        ticket.answered());
   }
 
   private record Added(Ticket ticket, Partials.@Nullable Fetch fetch) {}

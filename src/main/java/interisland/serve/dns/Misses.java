@@ -1,6 +1,8 @@
 package interisland.serve.dns;
 
 import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
+import interisland.cluster.state.Views;
 import interisland.ticket.Host;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
@@ -22,6 +24,8 @@ final class Misses {
   static final int MAX_WAITING_PER_ADDRESS = 2048;
 
   private final TicketIssuer desk;
+  private final Views views;
+  private final MissionClock clock;
   private final Loop loop;
   private final QueryProcessor late;
   private final Floods floods;
@@ -29,7 +33,9 @@ final class Misses {
   private final Map<Host, Integer> waitingByAddress = new ConcurrentHashMap<>();
 
   /** The respondent is its own, for the replies that had to wait. */
-  Misses(TicketIssuer desk, Loop loop, QueryProcessor late) {
+  Misses(TicketIssuer desk, Views views, MissionClock clock, Loop loop, QueryProcessor late) {
+    this.views = views;
+    this.clock = clock;
     this.desk = desk;
     this.loop = loop;
     this.late = late;
@@ -51,7 +57,7 @@ final class Misses {
     }
     CompletableFuture<TicketIssuer.Pending> ticket =
         desk.issue(new Requester(client, null), query.name(), query.type(), false);
-    if (ticket.state() == Future.State.SUCCESS) {
+    if (ticket.state() == Future.State.SUCCESS && !ticket.resultNow().spent()) {
       caller.pending(query, ticket.resultNow());
       return null;
     }
@@ -61,18 +67,35 @@ final class Misses {
   private CompletableFuture<byte[]> await(
       CompletableFuture<TicketIssuer.Pending> ticket, Query query, Host client) {
     count(client, 1);
-    return ticket.handle(
-        (pending, failure) -> {
-          count(client, -1);
-          synchronized (late) {
-            if (failure == null) {
-              late.pending(query, pending);
-            } else {
-              late.failed(query, failure);
-            }
-            return late.take();
-          }
-        });
+    return ticket
+        .whenComplete((_, _) -> count(client, -1))
+        .thenCompose(
+            pending ->
+                pending.spent()
+                    ? lookAgain(query)
+                    : CompletableFuture.completedFuture(write(() -> late.pending(query, pending))))
+        .exceptionally(failure -> write(() -> late.failed(query, failure)));
+  }
+
+  private CompletableFuture<byte[]> lookAgain(Query query) {
+    return views
+        .read()
+        .thenApplyAsync(
+            view ->
+                write(
+                    () -> {
+                      if (!late.respond(query, view, clock.now())) {
+                        late.failed(query, TicketIssuer.stillMissing());
+                      }
+                    }),
+            loop);
+  }
+
+  private byte[] write(Runnable reply) {
+    synchronized (late) {
+      reply.run();
+      return late.take();
+    }
   }
 
   private void count(Host client, int change) {

@@ -54,6 +54,8 @@ public final class RequestDispatcher {
         new Misses(
             (requester, name, type, confirm) ->
                 counted(name, desk.issue(requester, name, type, confirm)),
+            fence,
+            clock,
             loop,
             newRespondent());
     this.forwarding = new Forwarding(fence, loop, clock, misses, counters, respondent);

@@ -77,11 +77,16 @@ public final class LookupRoutes implements RouteGroup {
     if (question.isMissedBy(answer, replica.island())) {
       TicketIssuer.Pending pending =
           Call.await(desk.issue(requester, question.name(), question.type(), question.confirm()));
-      call.json(202, AnswerJson.pending(body, pending.id(), pending.expectedAt()));
-    } else {
-      call.json(
-          answer.status() == Answer.Status.REFUSED ? 404 : 200, AnswerJson.fill(body, answer));
+      if (!pending.spent()) {
+        call.json(202, AnswerJson.pending(body, pending.id(), pending.expectedAt()));
+        return;
+      }
+      answer = answer(call, Call.awaitUntimed(views.read()).zones(), question);
+      if (question.isMissedBy(answer, replica.island())) {
+        throw TicketIssuer.stillMissing();
+      }
     }
+    call.json(answer.status() == Answer.Status.REFUSED ? 404 : 200, AnswerJson.fill(body, answer));
   }
 
   private void ticket(Call call) throws IOException {

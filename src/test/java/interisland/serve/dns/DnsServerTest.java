@@ -175,6 +175,28 @@ class DnsServerTest {
   }
 
   @Test
+  void aMissWhoseTicketIsSpentIsLookedUpAgain() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      var spent = new TicketIssuer.Pending("old", Expectation.NO_ROUTE, true);
+      island.ticket = CompletableFuture.completedFuture(spent);
+      assertThat(overUdp(node.address(), MISS).getRcode()).isEqualTo(Rcode.REFUSED);
+
+      island.ticket = new CompletableFuture<>();
+      CompletableFuture<byte[]> reply =
+          node.answerer.answer(MISS, InetAddress.getLoopbackAddress(), false);
+      while (island.requesters.size() < 2) {
+        Thread.sleep(1);
+      }
+      View view = island.withLuna();
+      node.fence.publish(view);
+      node.fence.readAtLeast(view.position()).join();
+      island.ticket.complete(spent);
+      assertThat(new Message(reply.join()).getRcode()).isEqualTo(Rcode.NXDOMAIN);
+    }
+  }
+
+  @Test
   void aRefusedTicketGivesItsReason() throws Exception {
     try (SocketIsland island = new SocketIsland(1)) {
       InetSocketAddress address = island.nodes.getFirst().address();

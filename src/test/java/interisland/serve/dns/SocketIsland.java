@@ -19,6 +19,7 @@ import interisland.dns.access.TsigKey;
 import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
+import interisland.ticket.Island;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.tools.lab.Ports;
@@ -156,6 +157,14 @@ final class SocketIsland implements AutoCloseable {
             },
             stateLoop)
         .join();
+  }
+
+  /** Makes a view in which {@code luna.} is whole and empty, which the caller publishes. */
+  View withLuna() {
+    ZoneInfo info = new ZoneInfo("luna", 1000, 0, false);
+    CompletableFuture.runAsync(() -> ledger.create(Island.build("luna.", 1), info, 1), stateLoop)
+        .join();
+    return next();
   }
 
   private static Rr soa(int serial) {

@@ -135,6 +135,24 @@ class ApiServerTest {
   }
 
   @Test
+  void aMissThatItsNameOvertakesIsNotGivenAnEarlierTicket() {
+    String lookup = "/v1/lookup?name=www.earth";
+    String ticket = "/v1/tickets/" + get(lookup).field("/ticket");
+    island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));
+    assertThat(get(ticket).code).isEqualTo(200);
+    island.remove("earth.");
+    var missing = island.latest();
+    island.install("earth", Island.build("earth.", 8, "www.earth. 60 IN A 192.0.2.4"));
+
+    island.earlier.add(missing);
+    Reply reply = get(lookup);
+    assertThat(reply.code).isEqualTo(200);
+    assertThat(reply.field("/records/0")).endsWith("192.0.2.4");
+    island.earlier.addAll(List.of(missing, missing));
+    assertThat(get(lookup).code).isEqualTo(503);
+  }
+
+  @Test
   void anInboxEntryWhoseNameIsNoLongerHeldIsNotPendingAgain() {
     assertThat(get("/v1/lookup?name=www.earth").code).isEqualTo(202);
     island.install("earth", Island.build("earth.", 7, "www.earth. 60 IN A 192.0.2.3"));

@@ -40,10 +40,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
@@ -58,6 +61,10 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   final Tickets tickets;
   volatile boolean current = true;
   volatile Instant repliesAt = Instant.parse("2040-01-02T03:04:05Z");
+
+  /** The next reads get these, as if they had been made before the latest entries. */
+  final Queue<View> earlier = new ConcurrentLinkedQueue<>();
+
   private final ThreadLoop loop = new ThreadLoop("state");
   private final IslandState state;
   private final StoredLedger ledger;
@@ -160,7 +167,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   @Override
   public CompletableFuture<View> readAtLeast(long wanted) {
     return current
-        ? CompletableFuture.completedFuture(view)
+        ? CompletableFuture.completedFuture(Objects.requireNonNullElse(earlier.poll(), view))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "no majority"));
   }
 
