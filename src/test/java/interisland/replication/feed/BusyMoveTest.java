@@ -126,6 +126,23 @@ class BusyMoveTest {
     assertThat(mars.alarms()).isEmpty();
   }
 
+  @Test
+  void norDoesAFirstAnswerThatCrossesIt() {
+    earth.addPartials();
+    luna.addPartials();
+    earth.add(FARM, HELD.size());
+    sea.run(10_000);
+    sea.network.delayMs = 2000;
+    mars.replica.entry(() -> partials.want(HELD.getFirst(), Type.A, false));
+    sea.run(3500);
+    assertThat(mars.zone(FARM)).isNull();
+
+    sea.replan(sea.giving(FARM, "luna"));
+    sea.run(10_000);
+
+    assertThat(mars.alarms()).isEmpty();
+  }
+
   /** The requests take 20 s, and so do the late replies. */
   private void preloadFor(long ms) {
     sea.network.bulkDelayMs = 20_000;
