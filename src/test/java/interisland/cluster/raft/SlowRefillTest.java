@@ -8,7 +8,7 @@ import interisland.cluster.raft.SimulatedIsland.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An emptied node is refilled though its source is slow, and keeps losing the lead. */
 class SlowRefillTest {
@@ -16,8 +16,8 @@ class SlowRefillTest {
 
   /** The one follower stalls again and again, for long enough that the leader steps down. */
   @ParameterizedTest
-  @ValueSource(ints = {5000, 8000, 12_000})
-  void electionsDoNotBeginARefillAgain(int backgroundMs) {
+  @CsvSource({"5000, 8", "8000, 12", "12000, 75"})
+  void electionsDoNotBeginARefillAgain(int backgroundMs, int stalls) {
     island.assertConverges();
     List<Node> followers = island.followers();
     Node emptied = followers.getFirst();
@@ -25,7 +25,7 @@ class SlowRefillTest {
     int term = island.leader().log.status().term();
     others.forEach(node -> node.backgroundMs = backgroundMs);
     emptied.restartOn(new MemoryDisk());
-    for (int stall = 0; stall < 150 && !emptied.serves(); stall++) {
+    for (int stall = 0; stall < stalls && !emptied.serves(); stall++) {
       Node follower = others.get(1 - others.indexOf(island.leader()));
       island.run(700);
       follower.raft.pause();

@@ -26,16 +26,17 @@ class CleanHopTest {
   @Test
   @KnownBug("quiet_link_cost")
   void aRequestAndItsReplyTakeFewDatagrams() {
-    takeFewerDatagramsThan(40, 5, 4);
+    takeFewerDatagramsThan(40, 570, 5, 4);
   }
 
   @Test
   @KnownBug("quiet_link_cost")
   void soTheyDoOnAVeryLongHop() {
-    takeFewerDatagramsThan(100, 240, 120);
+    takeFewerDatagramsThan(100, 835, 240, 120);
   }
 
-  private void takeFewerDatagramsThan(int limit, long lightS, int heartbeats) {
+  /** The ceiling holds today, so that the known bug cannot grow unseen. */
+  private void takeFewerDatagramsThan(int limit, int ceiling, long lightS, int heartbeats) {
     open(lightS, heartbeats);
     space.recording = true;
 
@@ -44,6 +45,7 @@ class CleanHopTest {
     space.run(HOUR);
 
     assertThat(a.read("b", Channel.REPLY)).isOne();
+    assertThat(space.recorded.size()).isLessThan(ceiling);
     assertThat(space.recorded.size()).as("quiet_link_cost").isLessThan(limit);
   }
 
@@ -54,6 +56,7 @@ class CleanHopTest {
     long before = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
     beat(60);
     long after = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
+    assertThat(24 * (after - before)).isLessThan(17_600_000);
     assertThat(24 * (after - before)).as("quiet_link_cost").isLessThan(5_000_000);
   }
 
