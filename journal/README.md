@@ -564,14 +564,14 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K5. The only gateway of an island has a damaged checkpoint or log, even in history that nobody needs. `salvage` cannot be used, so the operator must restore, and loses everything since the backup. | partly fixed | [notes](bugs/k05-lone-gateway-loses-a-large-zones-file.md) |
 | K6. A primary's catalog loses members by mistake. Up to half of the zones are removed from every island, with their history, before any removal is held for confirmation. | documented, and breaks no promise |  |
 | K7. `adopt` is run from a script or otherwise without a terminal. It does not ask first, and discards changes that only the replica still had. | fixed: `adopt_without_terminal_discards` |  |
-| K8. A log entry exhausts the heap, never ends, or fails when replayed at a start. Every gateway stops at it until the operator orders `skip`, which loses that entry and whatever the same gateway sent after it. | [no fix is known](limits-without-a-fix.md) |  |
+| K8. A log entry exhausts the heap, never ends, or fails when replayed at a start. Every gateway stops at it until the operator orders `skip`, which loses that entry and whatever the same gateway sent after it. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K9. An operator runs `vouch` on an older copy of a data folder. Acknowledged updates can be lost, and the zones' history can fork. `vouch --accept-loss` can lose the tickets of the last seconds. | fixed | [notes](bugs/k09-vouch-for-an-old-folder.md) |
 | K10. `zone load` is given a file with a newer serial that lacks later dynamic updates. Those acknowledged updates are deleted, and the order is not logged. | fixed: `load_of_edited_file_deletes_updates` |  |
 | K11. A zone is moved with an export taken before the old origin stopped taking updates. The updates since that export are lost when the old zone is removed, unless the operator loads a last export. | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
 | K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | partly fixed | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
 | K13. A hub is lost before its report of a new subscriber has left (up to 30 s), or it or its upstream runs version 0.2. The origin may lack that island's history and sends a full copy, so serials are skipped with no operator's order. | fixed: `hub_lost_before_its_report_skips_serials` |  |
 | K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | open; no fix is known | [notes](bugs/k14-hub-gives-up-zone.md) |
-| K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | [no fix is known](limits-without-a-fix.md) |  |
+| K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K16. A followed primary replies with the whole zone in place of its changes. The serials in between never reach any island. | [no fix is known](limits-without-a-fix.md) |  |
 | K17. A fetched or preloaded name goes unused for 38 to 45 days, or a resolver's name keeps failing or is pushed out at `--max-names`. It is dropped, and the next lookup misses, even during a blackout. | fixed for a failing name; the rest is documented |  |
 | K18. An override is set on a name whose parent has no records. A lookup of that parent gets NXDOMAIN, although a name exists below it. | fixed: `override_leaves_parent_denied` |  |
@@ -581,7 +581,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | partly fixed |  |
 | K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | partly fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
-| K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | [no fix is known](limits-without-a-fix.md) |  |
+| K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K27. An island has one gateway, or has only two that can compare. With one, wrong state is never found. With two, both go on answering with different contents, and only raise `members-differ`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K28. A member goes wrong while another still counts as a copy of the leader. It may only raise `members-differ`, and go on answering without a refill. | fixed | [notes](bugs/k28-wrong-member-beside-a-copy.md) |
@@ -600,8 +600,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K41. A zone is hidden by an order after the last backup, and the island is then restored. The order is lost, and other islands can read the zone. | fixed: `restore_publishes_hidden_zone` |  |
 | K42. A hidden zone moves to another island that has not hidden it first. The zone is published to the federation. | fixed: `moved_hidden_zone_is_published` |  |
 | K43. A `hide` pattern is added to the config of a gateway with a new or emptied folder, or at its first start after an upgrade. The gateway hides nothing, and only raises `config-ignored`. | fixed: `hide_in_config_of_emptied_gateway_leaks` |  |
-| K44. A zone is hidden after it was added, or a published zone has an alias or delegation into it. What was sent cannot be taken back, and the published records still name the hidden zone. | [no fix is known](limits-without-a-fix.md) |  |
-| K45. A host forges a UDP source address. It passes the lookup networks' check, can use up another host's ticket limit, can put answers in that host's inbox, and can prompt checks by NOTIFY. | [no fix is known](limits-without-a-fix.md) |  |
+| K44. A zone is hidden after it was added, or a published zone has an alias or delegation into it. What was sent cannot be taken back, and the published records still name the hidden zone. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K45. A host forges a UDP source address. It passes the lookup networks' check, can use up another host's ticket limit, can put answers in that host's inbox, and can prompt checks by NOTIFY. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K46. The DNS port has no response rate limiting and no DNS cookies, so it answers forged queries without limit on the replies. | documented, and breaks no promise |  |
 | K47. A signed UPDATE is captured and sent again within its fudge, usually 300 s. The gateway accepts it again. | fixed |  |
 | K48. A proxy runs on a gateway's machine. Every client of the proxy looks local, so the address checks and the rule that tokens need TLS no longer apply to it. | documented, and breaks no promise |  |
@@ -610,12 +610,12 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K51. Backups and data folders are not encrypted, and hold the island's private keys and its primaries' TSIG keys. A backup's checksums do not detect forgery. | documented, and breaks no promise |  |
 | K52. A holder of `update` or `admin` writes without limit. Zones have no quota, so it can fill the disks of the island and of all its replicas. | documented, and breaks no promise |  |
 | K53. A holder of `admin` can replace a zone's contents without the `update` right. With `admin` for all zones, it can take a backup with the private keys, and make the island call any address. | documented, and breaks no promise |  |
-| K54. Hosts behind one address or resolver share one inbox unless they send `Requester`, so they see each other's answers. Whoever has a ticket's ID can fetch it. | [no fix is known](limits-without-a-fix.md) |  |
+| K54. Hosts behind one address or resolver share one inbox unless they send `Requester`, so they see each other's answers. Whoever has a ticket's ID can fetch it. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K55. A hub can read, delay or withhold a feed, misreport acknowledgements, raise a false `forked-history`, and misstate what an adoption loses. A relay can delay, drop or divert messages. | documented, and breaks no promise |  |
 | K56. Updates by RFC 2136, zone transfers and queries passed between gateways are readable on the wire. A primary that is followed with no key is not authenticated, and the signatures in signed zones are not verified. | documented, and breaks no promise |  |
 | K57. Orders such as `zone remove`, `hide` and `refill` log nothing, so there is no record of who gave them or when. | a feature or speed, and left |  |
 | K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-key-of-another-certificate.md) |
-| K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | [no fix is known](limits-without-a-fix.md) |  |
+| K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
 | K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | partly fixed: `retry_storm` | [notes](bugs/k61-retry-storm.md) |
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | open: `gateways_fail_in_turn_in_a_drain` |  |
@@ -624,7 +624,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | partly fixed |  |
 | K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
 | K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
-| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | [no fix is known](limits-without-a-fix.md) |  |
+| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K69. Two large transactions cross a hub at once. The hub passes nothing on until both are whole (77 s in one case), and the replicas miss the simulation's time limit. | fixed | [notes](bugs/k69-hub-waits-for-two-transactions.md) |
 | K70. Four islands behind one relay stop sharing messages and are each sent their own, so four times the bytes cross and they miss the time limit. The cause is not known. | fixed | [notes](bugs/k70-islands-stop-sharing-messages.md) |
 | K71. An update waited 9.6 s, 15 s after a member's disk had been full. The developers' guess is that it waited for an abandoned large transaction to be dropped. | fixed | [notes](bugs/k71-large-update-waits-for-an-abandoned-one.md) |
@@ -637,8 +637,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K78. An island that is the origin of many names held on demand enters format 3. That zone's misses wait for about 40 s for each million names. | documented, and breaks no promise |  |
 | K79. A gateway falls behind the majority. Its misses and inbox calls wait or fail with 503, and it refuses lookups that its peer has no room for, even with no fault. If another gateway is down, updates wait for it. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K80. A restored island's partial replica is asking for its old names again. A new miss in that zone waits until all of them have come. | open | [notes](bugs/k80-new-miss-after-a-restore.md) |
-| K81. A partial replica's origin has forked, or has lapsed and no longer keeps enough history to tell. The zone ages, and its new tickets stay pending until an operator runs `adopt`. | [no fix is known](limits-without-a-fix.md) |  |
-| K82. A restored island cannot hear an origin or a primary. Those zones miss, its own followed zones included, until the source is heard or an operator orders `serve-stale` or `rewind`. | [no fix is known](limits-without-a-fix.md) |  |
+| K81. A partial replica's origin has forked, or has lapsed and no longer keeps enough history to tell. The zone ages, and its new tickets stay pending until an operator runs `adopt`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K82. A restored island cannot hear an origin or a primary. Those zones miss, its own followed zones included, until the source is heard or an operator orders `serve-stale` or `rewind`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K83. A zone is between the new suffix and the new origin's `zone add` in a move. Other islands drop their replica, and refuse its names until they hear of the addition. | fixed: `suffix_moved_in_two_orders_is_denied`, `moving_zone_is_refused_elsewhere`, `pending_ticket_refused_in_a_move` |  |
 | K84. A hub falls silent. The zones behind it get no changes for six hours beyond the round trip, and for longer if the plan has no other way. | fixed | [notes](bugs/k84-silent-hub-costs-six-hours.md) |
 | K85. A party is gone during a key rotation, or a member is down during an upgrade. The rotation or the new format waits until an operator removes it. | documented, and breaks no promise |  |
@@ -667,13 +667,13 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K108. `adopt` cannot say which transactions it will lose after a rebuilding or a fork, for a partial replica, or when the origin or a hub runs 0.2. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K109. A config's `zones`, `stale_after_s`, `[members]`, `party_keys` or federation file is edited. The edit has no effect and raises no alarm; it is only logged. | partly fixed |  |
 | K110. The runbook says that `rewind PATTERN` "shows the zones that are held back", which reads as a listing. The command starts serving older data. | fixed | [notes](bugs/k110-rewind-reads-as-a-listing.md) |
-| K111. The README says that a ticket is always answered. A verdict of over 512 KiB, a full resolver or a name that keeps failing ends the ticket as `refused`, and a failing resolver or a fork leaves it pending. | [no fix is known](limits-without-a-fix.md) |  |
+| K111. The README says that a ticket is always answered. A verdict of over 512 KiB, a full resolver or a name that keeps failing ends the ticket as `refused`, and a failing resolver or a fork leaves it pending. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K112. The README's and the benchmarks' link bytes leave out spare repair, which is about 13 times the backlog at Mars's delay. | fixed |  |
 | K113. Zones grow while there are few, and then fall idle. They keep more than their share of the 128 MiB of history, by calculation up to 1.2 GiB for 40,000 zones. | open | [notes](bugs/k113-idle-zones-keep-history.md) |
 | K114. A streamed HTTP/2 upload has a bad line. The client sees a reset, and not the error that says how many lines were saved. | fixed: `http2_upload_loses_its_error` |  |
 | K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | fixed | [notes](bugs/k115-ordinary-input.md) |
 | K116. A lone survivor of an island cannot be backed up, and its zones cannot be exported. | a feature or speed, and left |  |
-| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | fixed for NSD; a silent secondary is left | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
+| K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | fixed for NSD; for a silent secondary [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
 | K118. In a federation of 1,000 simulated islands, 271 of 33,933 updates from islands other than Earth arrived later than 1.2 times the plan's earliest time. The cause was not isolated. | a feature or speed, and left |  |
 | K119. Simulation seeds 208854, 314804, 325179 and 417154 fail, and about one seed in 10,000 fails in all. After the last fix only 90 seeds and those of the unit suite were run. | open; about the checks |  |
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |
@@ -697,15 +697,15 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K138. The full-size `miss_storm` workload failed on 0.2.0: 2 of 3,000 tickets became pending again, and only one was traced, to a moved alias. No result on this version is recorded. | open; about the checks |  |
 | K139. Full-size `bench/worst-day` gave the survivors a p99 of 12 ms against a target of 10. At 300,000 lookups a second an earlier build of this version had up to 3.48% late, which was not traced. | a feature or speed, and left |  |
 | K140. A run with 1,000 real processes was last made two transports ago, and the `federation` workload was not run at full size. | a feature or speed, and left |  |
-| K141. A majority of an origin's disks is lost, or an island is restored or salvaged. Updates and tickets that only the lost disks held are gone, and adopting the new epoch drops such changes at the replicas. The origin has no other copy from which to recover them. | [no fix is known](limits-without-a-fix.md) |  |
-| K142. A disk reports a sync that it has not done, a snapshot loses under two seconds of writes, or all nodes go back to one moment. Saved writes can be lost unseen if their other holders are down, because no reachable machine has evidence of them. | [no fix is known](limits-without-a-fix.md) |  |
+| K141. A majority of an origin's disks is lost, or an island is restored or salvaged. Updates and tickets that only the lost disks held are gone, and adopting the new epoch drops such changes at the replicas. The origin has no other copy from which to recover them. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K142. A disk reports a sync that it has not done, a snapshot loses under two seconds of writes, or all nodes go back to one moment. Saved writes can be lost unseen if their other holders are down, because no reachable machine has evidence of them. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K143. A gateway cannot reach a majority of its island. It refuses every lookup, local names included, because it cannot prove that no newer serial was shown elsewhere. With one disk lost and one node down, an island of three refuses everything. | [no fix is known](limits-without-a-fix.md) |  |
 | K144. A client gets 503, SERVFAIL or a lost connection for an update. The update may still apply later, because the gateway cannot know whether a majority has it. For a like reason, a ticket can reach an inbox although its `pending` reply was lost. | [no fix is known](limits-without-a-fix.md) |  |
 | K145. A client sees an older serial behind a cache, on another island, or in requests that overlap in time. A stock DNS query does not say what the client has seen, and the gateway does not control caches. | [no fix is known](limits-without-a-fix.md) |  |
-| K146. An origin's serial jumps round the 32-bit circle between two lookups, so the later serial compares as older. RFC 1982 orders serials only within half of the circle. | [no fix is known](limits-without-a-fix.md) |  |
+| K146. An origin's serial jumps round the 32-bit circle between two lookups, so the later serial compares as older. RFC 1982 orders serials only within half of the circle. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K147. An operator orders `rewind`, `serve-stale`, `refill`, `adopt`, `zone add --keep-serial` or `restore --serial`. Clients may see an older serial, or serials are skipped, because that is what these orders ask for. | [no fix is known](limits-without-a-fix.md) |  |
-| K148. A partial replica skips serials and has no history, and two zones in one alias chain need not have been current together. The replica is sent only its own names' latest state, and origins share no common order. | [no fix is known](limits-without-a-fix.md) |  |
-| K149. A bug strikes a majority of gateways in the same way, or a gateway or an authority lies. It is not found, because members check only against each other and are trusted wholly. | [no fix is known](limits-without-a-fix.md) |  |
+| K148. A partial replica skips serials and has no history, and two zones in one alias chain need not have been current together. The replica is sent only its own names' latest state, and origins share no common order. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K149. A bug strikes a majority of gateways in the same way, or a gateway or an authority lies. It is not found, because members check only against each other and are trusted wholly. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K150. Ordinary programs never see the ticket, the serial or the stale mark, and a secondary cannot mark a stale zone. Stub resolvers and zone transfers have no way to pass these on. | [no fix is known](limits-without-a-fix.md) |  |
-| K151. A host asks a dead gateway, and waits out its own timeout (5 s with glibc). musl also takes 5 s to report a miss. The host's resolver decides these waits. | [no fix is known](limits-without-a-fix.md) |  |
-| K152. A majority of an island's clocks is wrong. Ages and contacts follow a step forward, because the island cannot tell it from having been down, and TSIG answers BADTIME. | [no fix is known](limits-without-a-fix.md) |  |
+| K151. A host asks a dead gateway, and waits out its own timeout (5 s with glibc). musl also takes 5 s to report a miss. The host's resolver decides these waits. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K152. A majority of an island's clocks is wrong. Ages and contacts follow a step forward, because the island cannot tell it from having been down, and TSIG answers BADTIME. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |

@@ -1,6 +1,6 @@
 # Checks that were loosened
 
-These verdicts come from reading commits and code. Only K125's trial was run. [The last section](#what-was-restored-afterwards) says what has changed since.
+The verdicts on K123 to K132 come from reading commits and code. Only K125's trial was run. [A table](#what-was-restored-afterwards) says what has changed since, and [the last section](#the-independent-check-of-the-changed-tests) judges later changes.
 
 **K124 (a3c1708): wrong before, looser than needed now, not restored.** Seed 220179 needs 104 s of its link, so 100 s was impossible. But the extra third is not derived, and the seed was seen to take 128 s.
 A need of 99 s gets 100, and one of 101 s gets 134. This can hide slow repair of large names, but no wrong answer. Derive the margin from round trips and repair.
@@ -50,3 +50,51 @@ Probe by default, allow repeats by name, and require a cause for each refusal. T
 | K132 | Link bytes are weighed by default, in `bin/test` too. The upgrade's allowance is still a total, and P8 is still judged by counts. |
 
 An independent check judged these changes, mostly by reading, and found none weaker than before. It measured the same leads and sizes. It also accepted `RecoveryTest`'s replacement (664ae649), which no longer covers a replica that holds only a denial, and K100's tests.
+
+## The independent check of the changed tests
+
+No changed test hides lost data or a wrong answer. `SlowRefillTest` was looser than it needed to be, and `CleanHopTest` had lost its upper bounds. [Both are mended](#what-restored-them).
+
+### From 455922ac to 4801db56
+
+"Ran" means that the test passed at 4801db56. "The old code" is the product at 455922ac, under the new test.
+
+| test | verdict | how |
+|---|---|---|
+| `SlowRefillTest` | **Looser than needed.** With the fix its three cases need 6, 9 and 66 stalls, so 40 was too few for the last. Without the fix two cases fail, and the first passes after 22. With only the wait for the best source taken out, all three pass. | Ran, with four seeds, and with the fix and each half of it taken out. |
+| `CleanHopTest` | **Weaker, for a good reason.** Three right checks became expected failures with the same limits, because their fix was undone. They now accept any amount of traffic. The seven new cases of a burst fail on the old code. | Ran, also on the old code. |
+| `KeptUpdatesIT` | Stricter, and the restore only moved. With only the export's fix taken out, the export assertion fails with "is withheld here". | Ran the two new cases, and the export without its fix. |
+| `FullDiskIT` | The set-up only moved. The new case fails without its fix. | Ran the new case both ways, and read the rest. |
+| `ConfigEditsIT` | The set-up only moved, with its assertions. Two expected failures are new. | Ran the case that changed, and read the rest. |
+| `ClusterNodeTest` | Stricter. An expected failure must now pass, and name its refusal. Three cases fail on the old code. The case of a power cut passes there too. | Ran, also on the old code. |
+| `LargeZoneFileTest` | Stricter. K5's case must now pass and keep the update, and it fails on the old code. A lost file is a new expected failure. | Ran, also on the old code. |
+| `ZoneAboveTest` | Stricter. The old assertion must now pass, at a whole replica too. The partial replica is a new expected failure. | Ran, also on the old code. |
+| `RollbackTest` | Stricter. The expected failure must now pass, for both kinds of replica and with its alarm. | Ran, also on the old code. |
+| `WholeForOthersTest` | Stricter. The same assertion must now pass, and fails on the old code. | Ran, also on the old code. |
+| `UpdateWaitsTest` | The old case only moved, with the same cuts and limit. Two of the four new tests fail on the old code, and two guard against needless refusals. | Ran, also on the old code. |
+| `HandoverTest` | The assertion only moved. Format 3 is a new expected failure. | Ran. |
+| `EarlierLifeTest` | Stricter. One order moved into a helper, and no assertion changed. | Ran. |
+| `MoveTest` | Stricter, and no assertion changed. The new case fails on the old code. | Ran that case, and read the rest. |
+| `PeerEnvelopeTest`, `CodeTest` | They take in the new messages and the new frame, and lose nothing. | Ran. |
+| `ExchangeRig` | It now judges serials as the gateway does. With the old rig, the test of a secondary after a leap fails. | Ran `TransfersTest` with both rigs. |
+| `SimulatedIsland` | The new delay is 0 unless a test sets it, and draws no other random numbers. | Read. |
+| `stored-names.txt` | Names were only added. Each line of 0.3.0 and of 455922ac is contained in a present one. | Ran, and compared the files. |
+
+### From 60910a2 to 455922ac
+
+| test | verdict | how |
+|---|---|---|
+| `OlderSerialTest` | The old set-up no longer gives an older serial, as the origin now leaps to 100,005,000. The assertions are the same, and `EarlierLifeTest` covers the leap. | Ran with the old set-up, which fails. |
+| `EpochTest` | Likewise. The new line is what `restore --serial` does, though here it is given to a rebuilt island. | Ran with the old set-up, which fails. |
+| `OutsideTest` | Two old checks asserted bugs, a dropped name and a false denial, and their replacements are stricter. The count of 10 looks is kept by a longer bound. The old bound gives 12, since a name is now looked at every quarter of the bound. | Ran the count with the old bound, and read the rest. |
+| `SilentHubTest` | The old wait of five hours was the bug, and is kept for a hub in format 3. The change must now come in 205 minutes and not 600, and takes 100. With no least wait, the test fails. | Ran that case, also without the least wait. |
+| `MemoryDisk` | Stricter, as a crash loses more. On a full disk its `sync` and `overwrite` throw `UnwritableException`, where the real ones throw a plain exception. With the plain one, three test classes that fill the disk pass all the same. | Ran `DiskFaultTest`, `AbandonedTransactionTest` and the simulation's `KnownBugsTest` so. |
+| `RestorationTest` | New. One case first expected an update to be saved in a zone that stays held back. It now expects a refusal, and that the update is saved after `rewind`. | Read. |
+| `FoundingIT` | New. One case went with a fix that was undone, and came back with the next. Another needs `--rebuilt`, and the refusal without it has its own case. | Read. |
+| `SiteIT`, `PackageIT` | Stricter. No assertion was changed or removed. | Read. |
+
+### What restored them
+
+- **`SlowRefillTest`.** Each case has its own limit, of 8, 12 and 75 stalls, in place of 150. In the check's trials of those limits, all three cases failed without the fix, two without the wait for the best source, and one without the doubling.
+  The slowest case takes 66 stalls with the whole fix and 46 with the doubling alone, as four fetches still run out of patience first.
+- **`CleanHopTest`.** Each expected failure first asserts a ceiling that must hold: under 570 datagrams at 5 light seconds, under 835 at 240, and under 17,600,000 bytes a day. The figures are 518, 759 and 16,004,928.
