@@ -18,5 +18,6 @@ In both the clocks start 21 hours behind the island's last time, and end 27 hour
 The fix stays, since a clock that boots slow and is then set right is ordinary, and the other case takes two faults on a majority. Clocks that simply start a day fast after an outage raise no alarm either. Only a time from outside the island could tell the two apart.
 
 **What has no fix.** If most clocks start slow by less than the outage, they look right, and the correction gives the same readings as a wrong step after a shorter outage. The alarm then stays for a day, or until `accept-clocks`.
+`ClockTest.clocksThatStartSlowByLessThanTheOutageKeepNoAlarmOnceTheyAreRight` is expected to fail, as `slow-clocks-set-right`.
 
 **An independent check of the fix reports:** "The script passes, as do a correction just after the start and one in two steps. A later wrong step still raised the alarm, which cleared when it was undone."

@@ -8,4 +8,4 @@
 
 [An invitation](wiped_relay_gets_large_plan_slowly.md) does not help, as it goes only to a neighbour that has been found silent. The party could speak first, but it would then send outside any contact that it knows of, and a retired party would do so for good.
 
-**Test.** `KnownLinkBugsTest.anIslandThatFallsBackToAnEndedPlanLearnsTheNextThoughNothingIsSentToIt`. The one-way case has none.
+**Test.** `KnownLinkBugsTest.anIslandThatFallsBackToAnEndedPlanLearnsTheNextThoughNothingIsSentToIt`. `soDoesOneThatIsSentUpdatesOverAOneWayLink` shows the other case, as `ended-plan-over-one-way-links`. In a ring of one-way links, the island is sent an update and still has its old plan ten hours later.

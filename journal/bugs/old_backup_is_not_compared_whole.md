@@ -13,5 +13,6 @@ Found by reading the manual against the code.
 **Cost.** One AXFR of each such zone and catalog.
 
 **Limits.** A leader of 0.3 confirms a zone as it always did. `rewind` below format 4 shows the zone and ends the wait for the comparison, so the periodic one is the next. A catalog with an unchanged SOA is read whole only on entering format 4.
+`PrimaryBehindTest.soIsOneThatWasRewoundInFormat3` (`rewind-skips-the-comparison`) and `soIsOneThatAnOlderLeaderConfirmedByItsSoa` (`older-leader-skips-the-comparison`) are expected to fail. The second proposes the command that a leader of 0.3 would. In both, entering format 4 afterwards brings no comparison.
 
 **An independent check of the fix reports:** "With a real backup that 0.3 restored and this version then ran, a primary that had reused its serials was caught, where the earlier code served wrong records, and a catalog was read whole. A backup of 0.3 that this version restores was compared whole before the fix too, since that restore enters format 4 first."

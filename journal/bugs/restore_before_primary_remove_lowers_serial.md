@@ -12,7 +12,7 @@ Script: `restore_before_primary_remove_lowers_serial`. Found by the independent 
 
 **Cost.** At an island that was ever restored, `primary remove` raises an unsigned zone's serial by 100 million or more, once. To change primaries with no leap, give `primary add` alone.
 
-**What is open.** Between the restore and the repeated order, the old primary still confirms the old serial, so the script still fails. A signed zone does not leap at the order.
+**What is open.** Between the restore and the repeated order, the old primary still confirms the old serial, so the script still fails. A signed zone does not leap at the order, and stays at the older serial: `TakeoverTest.aSignedZoneThatIsTakenOverAgainShowsNoOlderSerial` is expected to fail, as `signed-zone-does-not-leap`.
 With every disk lost and no neighbour, the island sees just what it would if the zone had never been taken over. Withholding it then would withhold every followed zone after every restore, until an operator's order.
 Two things are left to try: withhold the zone while its primary is below a told serial, and keep a note of `primary remove` in the data folder, as for `hide`.
 Neither was written. The first does nothing for an island with no neighbour. The second must reach whichever gateway leads before its first check, also one that caught up from a checkpoint, and must lapse at a later `primary add` that a stopped gateway never saw.

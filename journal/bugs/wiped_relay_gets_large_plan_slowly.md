@@ -16,6 +16,7 @@ A party that answers and still never reports, as under a local order with no con
 **Cost.** A party that will not take the plan passes for alive for a few seconds, once, and is sent the log once more.
 A relay of an earlier version, one behind an agent, and one that is wiped again before it has reported, still get a packet a second.
 `LostStateTest.aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate` shows the last of these, where the update takes over five minutes. It is expected to fail, as `relay-wiped-before-its-report`.
+So are `soDoesOneThatAnswersNoInvitation` (`wiped-relay-of-0.3`, 310 s) and `soDoesOneThatAllReachThroughAgents` (`wiped-relay-behind-an-agent`, 327 s). In the first, a relay that is deaf to invitations stands in for the earlier version. In the second, both neighbours reach the relay through agents.
 
 **Not taken.** Backing off from the full rate would help only a relay that returns soon. Answering any packet unasked could send while the contact back is closed.
 

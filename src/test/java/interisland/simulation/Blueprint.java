@@ -33,6 +33,7 @@ public final class Blueprint {
 
   final List<Island> islands = new ArrayList<>();
   final List<String> relays = new ArrayList<>();
+  final List<String> agents = new ArrayList<>();
   final List<NoisyContact> contacts = new ArrayList<>();
   double speed = 1;
   boolean seeded = true;
@@ -45,6 +46,12 @@ public final class Blueprint {
 
   public Blueprint relay(String name) {
     relays.add(name);
+    return this;
+  }
+
+  /** Another implementation's node, which passes each bundle straight to its destination. */
+  public Blueprint agent(String name) {
+    agents.add(name);
     return this;
   }
 

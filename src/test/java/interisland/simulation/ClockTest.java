@@ -194,20 +194,40 @@ class ClockTest {
   @Test
   @KnownBug("slow-clocks-set-too-far")
   void slowClocksThatAreSetTooFarForwardAfterAnOutageAreNamed() {
-    World world = new World(byRelay(3, true), 1).start();
-    world.run(ALARM_MS);
+    World world = startSlowAfterThreeHours(World.DAY);
     List<Machine> all = world.site("tharsis").machines();
-    all.forEach(Machine::kill);
-    world.skip(3 * World.HOUR);
-    all.forEach(machine -> machine.clockErrorMs = -World.DAY);
-    all.forEach(Machine::start);
-    world.run(ALARM_MS);
     assertThat(alarms(world)).hasSize(3);
 
     set(world, all, World.DAY, false);
     world.run(ALARM_MS);
 
     assertThat(alarms(world)).as("slow-clocks-set-too-far").containsAll(names(all));
+  }
+
+  /** The readings are those of a shorter outage, and a wrong step after it. */
+  @Test
+  @KnownBug("slow-clocks-set-right")
+  void clocksThatStartSlowByLessThanTheOutageKeepNoAlarmOnceTheyAreRight() {
+    World world = startSlowAfterThreeHours(World.HOUR);
+    assertThat(alarms(world)).isEmpty();
+
+    set(world, world.site("tharsis").machines(), 0, false);
+    world.run(ALARM_MS);
+
+    assertThat(time(first(world, "tharsis"))).isEqualTo(world.now());
+    assertThat(alarms(world)).as("slow-clocks-set-right").isEmpty();
+  }
+
+  private static World startSlowAfterThreeHours(long slowMs) {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    List<Machine> all = world.site("tharsis").machines();
+    all.forEach(Machine::kill);
+    world.skip(3 * World.HOUR);
+    all.forEach(machine -> machine.clockErrorMs = -slowMs);
+    all.forEach(Machine::start);
+    world.run(ALARM_MS);
+    return world;
   }
 
   @Test

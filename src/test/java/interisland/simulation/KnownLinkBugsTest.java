@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryDisk;
+import interisland.dns.Name;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Gateway;
+import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
+import interisland.zone.file.RecordText;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,26 +27,38 @@ class KnownLinkBugsTest {
   @KnownBug("ended-plan-and-no-traffic")
   void anIslandThatFallsBackToAnEndedPlanLearnsTheNextThoughNothingIsSentToIt() {
     world = link(false, new Hours(0, World.HOUR, 0, Contact.FOR_EVER)).start();
-    world.run(5000);
-    Path backup = backUp("tharsis");
-    List<Contact> plan =
-        List.of(
-            new Contact(
-                "earth", "tharsis", World.START, World.START + World.DAY, 0, 64_000, 50, 50),
-            new Contact(
-                "tharsis", "earth", World.START, World.START + World.DAY, 0, 64_000, 50, 50));
-    world.space.open(plan.stream().map(each -> new NoisyContact(each, Noise.NONE)).toList());
-    world.await(
-        gateway("earth").island().state().propose(new DirectoryCommand.SetPlan(plan, false)));
-    world.run(10_000);
-    assertThat(planAtTharsis()).containsExactlyInAnyOrderElementsOf(plan);
-    world.skip(2 * World.HOUR);
-
-    restore("tharsis", backup);
+    List<Contact> plan = restoreTharsisToAnEndedPlan();
     world.run(120_000);
 
     assertThat(planAtTharsis())
         .as("ended-plan-and-no-traffic")
+        .containsExactlyInAnyOrderElementsOf(plan);
+  }
+
+  @Test
+  @KnownBug("ended-plan-over-one-way-links")
+  void soDoesOneThatIsSentUpdatesOverAOneWayLink() {
+    var firstHour = new Hours(0, World.HOUR, 0, Contact.FOR_EVER);
+    world =
+        new World(
+                WorldTest.islands(1, true)
+                    .relay("orbiter")
+                    .oneWay("earth", "tharsis", firstHour, 64_000, 50, Noise.NONE)
+                    .oneWay("tharsis", "orbiter", firstHour, 64_000, 50, Noise.NONE)
+                    .oneWay("orbiter", "earth", firstHour, 64_000, 50, Noise.NONE),
+                1)
+            .start();
+    List<Contact> plan = restoreTharsisToAnEndedPlan();
+
+    var added = List.of(RecordText.parse("www.earth. 300 IN A 10.0.0.1"));
+    var update = new Transaction(Name.of("earth."), List.of(), added);
+    world.await(gateway("earth").updater().apply(List.of(update)));
+    long before = world.space.direction("earth", "tharsis").bytes();
+    world.run(600_000);
+
+    assertThat(world.space.direction("earth", "tharsis").bytes()).isGreaterThan(before);
+    assertThat(planAtTharsis())
+        .as("ended-plan-over-one-way-links")
         .containsExactlyInAnyOrderElementsOf(plan);
   }
 
@@ -69,6 +84,35 @@ class KnownLinkBugsTest {
         .contains("old-epoch")
         .as("trial-restore-met-first")
         .doesNotContain("formed-again");
+  }
+
+  /** Returns the next plan, which keeps every link open for a day. */
+  private List<Contact> restoreTharsisToAnEndedPlan() {
+    world.run(5000);
+    Path backup = backUp("tharsis");
+    List<Contact> plan =
+        world.federation().contacts().stream()
+            .map(
+                each ->
+                    new Contact(
+                        each.from(),
+                        each.to(),
+                        World.START,
+                        World.START + World.DAY,
+                        0,
+                        64_000,
+                        50,
+                        50))
+            .toList();
+    world.space.open(plan.stream().map(each -> new NoisyContact(each, Noise.NONE)).toList());
+    world.await(
+        gateway("earth").island().state().propose(new DirectoryCommand.SetPlan(plan, false)));
+    world.run(10_000);
+    assertThat(planAtTharsis()).containsExactlyInAnyOrderElementsOf(plan);
+    world.skip(2 * World.HOUR);
+
+    restore("tharsis", backup);
+    return plan;
   }
 
   private static World link(boolean whole, Hours hours) {

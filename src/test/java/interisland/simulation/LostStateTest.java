@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
+import interisland.dtn.bundle.Bundle;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.link.NeighbourStatus;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.federation.trust.Keyring;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.origin.update.Transaction;
@@ -183,25 +185,49 @@ class LostStateTest {
   @Test
   void aWipedRelayWhosePlanHasRunOutGetsALargeOneAtTheLinksRate() {
     world = found(1);
-    silenceRelayAfterLargePlan();
-    world.skip(2 * World.HOUR);
-    world.run(60_000);
-
-    world.space.cutOff("orbiter", false);
-    wipeRelay();
+    wipeRelayAfterLargePlan();
 
     assertThat(world.runUntil(this::hasArrived, 40_000)).isTrue();
+  }
+
+  /** An earlier version takes an invitation for a probe, which it answers only in a contact. */
+  @Test
+  @KnownBug("wiped-relay-of-0.3")
+  void soDoesOneThatAnswersNoInvitation() {
+    world = found(1);
+    world.space.direction("earth", "orbiter").ignored = LostStateTest::isInvitation;
+    world.space.direction("tharsis", "orbiter").ignored = LostStateTest::isInvitation;
+    wipeRelayAfterLargePlan();
+
+    assertArrivesAtTheLinksRate("wiped-relay-of-0.3");
+  }
+
+  @Test
+  @KnownBug("wiped-relay-behind-an-agent")
+  void soDoesOneThatAllReachThroughAgents() {
+    world =
+        new World(
+                WorldTest.islands(1, true)
+                    .speed(1)
+                    .relay("orbiter")
+                    .agent("ion")
+                    .agent("hdtn")
+                    .link("earth", "ion", firstHour(), 64_000, 50, Noise.NONE)
+                    .link("ion", "orbiter", firstHour(), 64_000, 50, Noise.NONE)
+                    .link("orbiter", "hdtn", firstHour(), 64_000, 50, Noise.NONE)
+                    .link("hdtn", "tharsis", firstHour(), 64_000, 50, Noise.NONE),
+                1)
+            .start();
+    wipeRelayAfterLargePlan();
+
+    assertArrivesAtTheLinksRate("wiped-relay-behind-an-agent");
   }
 
   @Test
   @KnownBug("relay-wiped-before-its-report")
   void aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate() {
     world = found(1);
-    silenceRelayAfterLargePlan();
-    world.skip(2 * World.HOUR);
-    world.run(60_000);
-    world.space.cutOff("orbiter", false);
-    wipeRelay();
+    wipeRelayAfterLargePlan();
     assertThat(world.runUntil(() -> !hopToRelay().silent(), 40_000)).isTrue();
     relay().kill();
     assertThat(world.runUntil(() -> hopToRelay().silent(), 120_000)).isTrue();
@@ -209,9 +235,7 @@ class LostStateTest {
 
     wipeRelay();
 
-    boolean inTime = world.runUntil(this::hasArrived, 40_000);
-    assertThat(world.runUntil(this::hasArrived, 600_000)).isTrue();
-    assertThat(inTime).as("relay-wiped-before-its-report").isTrue();
+    assertArrivesAtTheLinksRate("relay-wiped-before-its-report");
   }
 
   /** It answers an invitation, but its own order leaves it no contact in which to report. */
@@ -261,6 +285,26 @@ class LostStateTest {
     world.space.cutOff("orbiter", true);
     update();
     assertThat(world.runUntil(() -> hopToRelay().silent(), 120_000)).isTrue();
+  }
+
+  private void wipeRelayAfterLargePlan() {
+    silenceRelayAfterLargePlan();
+    world.skip(2 * World.HOUR);
+    world.run(60_000);
+    world.space.cutOff("orbiter", false);
+    wipeRelay();
+  }
+
+  private void assertArrivesAtTheLinksRate(String bug) {
+    long began = world.now();
+    assertThat(world.runUntil(this::hasArrived, 640_000)).isTrue();
+    assertThat(world.now() - began).as(bug).isLessThanOrEqualTo(40_000);
+  }
+
+  /** It is a probe with one more byte. */
+  private static boolean isInvitation(byte[] datagram) {
+    byte[] payload = Bundle.decode(datagram).payload();
+    return (payload[0] & 0xf) == 3 && payload.length == 2 + Keyring.MAC_BYTES;
   }
 
   private long sentToRelay() {

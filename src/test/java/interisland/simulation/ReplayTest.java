@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.state.Formats;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.TransportStatus;
@@ -54,10 +55,7 @@ class ReplayTest {
 
   @Test
   void aRestoredOriginStillWaitsToHearWhatItHid() {
-    Path backup;
-    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
-      backup = Operator.copy(pinned.folder());
-    }
+    Path backup = backUp();
     var hide = new FeedCommand.Hide(List.of(new ZonePattern(MEDICAL)));
     world.await(gateway("earth").island().state().propose(hide));
     world.run(20_000);
@@ -95,6 +93,32 @@ class ReplayTest {
     formAgain(0);
     replay();
     assertThat(fragmentsRead()).as("replay-at-an-island-formed-again").isZero();
+  }
+
+  @Test
+  void aRestoredIslandReadsNoneOfIt() {
+    assertThat(fragmentsReadAgainAfterRestoring(backUp())).isZero();
+  }
+
+  /** A restore raises the format. */
+  @Test
+  void norDoesOneWhoseBackupIsOfFormat3() {
+    Formats.lower(gateway("earth").island().state(), 3);
+    assertThat(fragmentsReadAgainAfterRestoring(backUp())).isZero();
+  }
+
+  private long fragmentsReadAgainAfterRestoring(Path backup) {
+    cutOffMars();
+    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
+    replay();
+    assertThat(gateway("earth").island().state().format()).isEqualTo(4);
+    return fragmentsRead();
+  }
+
+  private Path backUp() {
+    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
+      return Operator.copy(pinned.folder());
+    }
   }
 
   /** What is still on its way would tell the next life which datagrams are old. */

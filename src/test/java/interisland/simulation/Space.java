@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,9 @@ public final class Space {
 
     /** This share of datagrams arrives a second time, up to 20 s of the nodes' time later. */
     double replayed;
+
+    /** The datagrams that the far end takes no notice of. */
+    Predicate<byte[]> ignored = _ -> false;
 
     private Direction(String from, String to, RandomGenerator random) {
       this.from = from;
@@ -153,7 +157,9 @@ public final class Space {
         () -> {
           lastArrival.put(direction.to, world.now());
           direction(direction.to, direction.from).aim = sender;
-          requireNonNull(stations.get(direction.to)).receive(aim, datagram);
+          if (!direction.ignored.test(datagram)) {
+            requireNonNull(stations.get(direction.to)).receive(aim, datagram);
+          }
         };
     long now = world.now() * 1000;
     direction.model.offer(

@@ -3,6 +3,7 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -13,10 +14,12 @@ import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,6 +62,35 @@ class TakeoverTest {
     assertThat(serial()).isEqualTo(300);
   }
 
+  /** The time that was lost held the same order, and a version that Mars heard of. */
+  @Test
+  @KnownBug("signed-zone-does-not-leap")
+  void aSignedZoneThatIsTakenOverAgainShowsNoOlderSerial() {
+    String signature = "shop.earth. 60 IN RRSIG SOA 13 2 60 9 1 1 shop.earth. ";
+    copy(signature + "AQNR");
+    Path backup = backUp();
+    takeOver();
+    var signedAgain =
+        new Transaction(
+            SHOP,
+            List.of(RecordText.parse(signature + "AQNR")),
+            List.of(zone(SHOP, 6).soa(), RecordText.parse(signature + "AQNS")));
+    world.await(gateway().updater().apply(List.of(signedAgain)));
+    assertThat(serial()).isEqualTo(6);
+    world.run(20_000);
+    restore(backup, 1000);
+    order(new UpstreamCommand.Advance(SOURCE, 5, new byte[0], world.now()));
+    world.run(120_000);
+
+    takeOver();
+
+    int serial = serial();
+    boolean withheld = gateway().fence().latest().zones().get(SHOP).info().withheld();
+    assertThat(withheld ? List.<Integer>of() : List.of(serial))
+        .as("signed-zone-does-not-leap")
+        .allMatch(shown -> Serials.isAtLeast(shown, 6));
+  }
+
   private void followThroughRestores(int leap) {
     copy();
     restore(backUp(), leap);
@@ -67,9 +99,9 @@ class TakeoverTest {
   }
 
   /** Its primary gives this one copy, and never replies again. */
-  private void copy() {
+  private void copy(String... more) {
     order(new UpstreamCommand.Follow(SOURCE));
-    List<byte[]> parts = List.of(CopyCodec.encode(zone(SHOP, 5)).next());
+    List<byte[]> parts = List.of(CopyCodec.encode(zone(SHOP, 5, more)).next());
     order(new UpstreamCommand.Install(SOURCE, parts, world.now()));
   }
 
@@ -106,10 +138,10 @@ class TakeoverTest {
     return earth.machines().getFirst().gateway();
   }
 
-  private static Zone zone(Name apex, int serial) {
+  private static Zone zone(Name apex, int serial, String... more) {
     return ZoneFiles.parse(
-        "$ORIGIN %s\n$TTL 60\n@ SOA ns root %d 60 60 60 60\n@ NS ns.test.\n"
-            .formatted(apex, serial),
+        "$ORIGIN %s\n$TTL 60\n@ SOA ns root %d 60 60 60 60\n@ NS ns.test.\n%s"
+            .formatted(apex, serial, String.join("\n", more)),
         "zone");
   }
 

@@ -6,6 +6,7 @@ import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
 import interisland.cluster.raft.CheckpointPolicy;
 import interisland.dns.Name;
+import interisland.dtn.bundle.Bundle;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.CheapCurves;
@@ -66,6 +67,10 @@ public final class World {
     blueprint.islands.forEach(
         island -> enrol(parties, island.name(), Party.Kind.ISLAND, island.suffixes()));
     blueprint.relays.forEach(relay -> enrol(parties, relay, Party.Kind.RELAY, List.of()));
+    for (String agent : blueprint.agents) {
+      parties.add(new Party(agent, parties.size() + 1, Party.Kind.AGENT, List.of(), List.of()));
+      space.attach(agent, (_, datagram) -> forward(agent, datagram));
+    }
     federation =
         new Federation(
             List.copyOf(parties), blueprint.contacts.stream().map(NoisyContact::contact).toList());
@@ -74,6 +79,11 @@ public final class World {
     List<Genesis> all = sites.values().stream().map(site -> site.genesis(federation)).toList();
     all.forEach(
         genesis -> site(genesis.island()).found(genesis, blueprint.seeded ? all : List.of()));
+  }
+
+  private void forward(String agent, byte[] datagram) {
+    Party to = federation.parties().get((int) Bundle.decode(datagram).destination().node() - 1);
+    space.wire(agent, 0, () -> true).send(to.name(), datagram);
   }
 
   private static void enrol(

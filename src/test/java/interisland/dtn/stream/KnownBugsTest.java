@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
+import interisland.cluster.state.Formats;
 import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.Link;
@@ -112,6 +113,37 @@ class KnownBugsTest {
                 host, space.clock, space.random.split(), new Alarms(), space.wire(relay)));
     link.lead(custody.snapshot());
     space.listen(relay, datagram -> host.execute(() -> link.receive(datagram)), () -> {});
+  }
+
+  @Test
+  @KnownBug("replay-after-a-restore-by-0.3")
+  void anIslandThatWasRestoredBeforeItsUpgradeReadsNoReplay() {
+    assertThat(replaysReadAfterARestoreIn(4)).isZero();
+    assertThat(replaysReadAfterARestoreIn(3)).as("replay-after-a-restore-by-0.3").isZero();
+  }
+
+  /** The backup is from before the first message, and the island then enters the newest format. */
+  private static int replaysReadAfterARestoreIn(int format) {
+    Space space = new Space(1, 1).islands("a", "b");
+    space.link("a", "b", ALWAYS, RATE, SECOND, Noise.NONE).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    space.recording = true;
+    a.write("b", Channel.REQUEST, 1, 60);
+    space.run(MINUTE);
+    space.recording = false;
+    assertThat(b.read("a", Channel.REQUEST)).isOne();
+    a.destroy();
+    b.destroy();
+
+    Island restored = new Island(space, "b", 1, 2);
+    Formats.lower(restored.gateways.getFirst().state, format);
+    restored.post().restored();
+    restored.upgrade();
+    space.run(MINUTE);
+    space.recorded.forEach(datagram -> space.deliver("b", datagram));
+    space.run(MINUTE);
+    return restored.read("a", Channel.REQUEST);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import java.nio.file.Path;
 import java.util.List;
@@ -113,6 +114,49 @@ class PrimaryBehindTest {
     assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
     rig.rewind("earth.");
     assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+  }
+
+  @Test
+  void aRestoredZoneIsComparedWholeThoughItWasRewoundFirst() {
+    assertThat(isComparedAfter(() -> rig.rewind("earth."))).isTrue();
+  }
+
+  @Test
+  @KnownBug("rewind-skips-the-comparison")
+  void soIsOneThatWasRewoundInFormat3() {
+    rig.replica.useFormat(3);
+    assertThat(isComparedAfter(() -> rig.rewind("earth.")))
+        .as("rewind-skips-the-comparison")
+        .isTrue();
+  }
+
+  /** The command is what a leader of 0.3 proposes when the primary's SOA has the held serial. */
+  @Test
+  @KnownBug("older-leader-skips-the-comparison")
+  void soIsOneThatAnOlderLeaderConfirmedByItsSoa() {
+    rig.replica.useFormat(3);
+    var confirm =
+        new UpstreamCommand.Advance(
+            rig.upstream.source(EARTH), 10, new byte[0], rig.replica.state.clock().now());
+    assertThat(isComparedAfter(() -> rig.order(confirm)))
+        .as("older-leader-skips-the-comparison")
+        .isTrue();
+  }
+
+  /** The step shows a restored zone. Its primary then has other records at the same serial. */
+  private boolean isComparedAfter(Runnable step) {
+    rig.zones.clear();
+    withholdAsARestoreDoes();
+    rig.replica.entry(rig.upstream::restored);
+    step.run();
+    assertThat(rig.earth().info().withheld()).isFalse();
+
+    rig.replica.upgrade();
+    rig.serve("earth.", 10, "www.earth. 60 IN A 10.0.0.1");
+    rig.notifyOf("earth.");
+    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
+    assertThat(rig.serial()).isEqualTo(10);
+    return rig.earth().exists(Name.of("www.earth.")) || rig.alarms().contains("primary-behind");
   }
 
   @Test

@@ -2,12 +2,16 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Claim;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +136,29 @@ class LongListTest {
     assertThat(hub.ageMs(FIRST)).isLessThan(60_000);
     sea.awaitEqual(LAST, earth, mars);
     assertThat(listed(mars)).isEqualTo(2 * ZONES + 1);
+  }
+
+  /** Updates are applied only between two log entries. */
+  @Test
+  @KnownBug("order-about-every-zone")
+  void anOrderAboutEveryZoneIsCarriedOutInSlices() {
+    fill(earth, 0, ZONES);
+    Map<Long, Integer> zonesByEntry = new HashMap<>();
+    earth.feeds.listen(
+        new Feeds.Listener() {
+          @Override
+          public void hidingChanged(Name apex) {
+            zonesByEntry.merge(earth.replica.state.position(), 1, Integer::sum);
+          }
+        });
+
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    sea.run(5000);
+
+    assertThat(zonesByEntry.values().stream().mapToInt(zones -> zones).sum()).isEqualTo(ZONES);
+    assertThat(Collections.max(zonesByEntry.values()))
+        .as("order-about-every-zone")
+        .isLessThanOrEqualTo(ToldList.ZONES_A_SLICE);
   }
 
   @Test
