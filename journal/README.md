@@ -489,7 +489,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `first_burst_costs_round_trip` | fixed | [notes](bugs/first_burst_costs_round_trip.md) |
 | `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
-| `hide_known_only_to_a_stopped_gateway` | open | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
+| `hide_known_only_to_a_stopped_gateway` | open; a fix failed | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
@@ -557,6 +557,26 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `corrected-clock-of-older-origin` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `refusal-of-a-grown-name-lapses` | open | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | `old_backup_is_not_compared_whole` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `ended-plan-over-one-way-links` | open | [notes](bugs/ended-plan-and-no-traffic.md) |
+| `wiped-relay-of-0.3` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `wiped-relay-behind-an-agent` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `replay-after-a-restore-by-0.3` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
+| `slow-clocks-set-right` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
+| `order-about-every-zone` | open | [notes](bugs/k73-first-copy-in-one-step.md) |
+| `rewind-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `older-leader-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `signed-zone-does-not-leap` | open | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
+| `confirm_below_new_delegation_is_denied` | fixed | [notes](bugs/confirm-from-another-zone.md) |
+| `confirm_in_merged_zone_is_denied` | fixed | [notes](bugs/confirm-from-another-zone.md) |
+| `load_after_new_ttl_deletes_update` | fixed | [notes](bugs/load-after-new-ttl-deletes-update.md) |
+| `restore_makes_unsubscribe_drop_outside_names` | fixed | [notes](bugs/restore-lists-resolver-an-epoch-behind.md) |
+| `resolver_change_after_restore_forks_its_zone` | fixed | [notes](bugs/restore-lists-resolver-an-epoch-behind.md) |
+| `preload_of_whole_zone_keeps_nothing` | fixed | [notes](bugs/preload-of-whole-zone-keeps-nothing.md) |
+| `new_miss_gets_answered_ticket` | fixed | [notes](bugs/new-miss-gets-answered-ticket.md) |
+| `first_answer_across_a_move_raises_foreign_zone` | fixed | [notes](bugs/first_answer_across_a_move_raises_foreign_zone.md) |
+| `move_loses_a_waiting_leap` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
+| `repeated_takeover_keeps_older_serial` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
+| `leap_waits_though_a_later_serial_was_told` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

@@ -1,6 +1,6 @@
 # After its way out had been restored, an island dropped every outside name at any `unsubscribe` or move
 
-Script: `restore_makes_unsubscribe_drop_outside_names`. Found by the independent check of the operator's tools. Version 0.3.0 has it too.
+Script: `restore_makes_unsubscribe_drop_outside_names`. Found by the independent check of the operator's tools. Version 0.3.0 has it too. The same check found the false fork below, which 0.3.0 does not have (`resolver_change_after_restore_forks_its_zone`).
 
 **How it showed.** Earth had a resolver, and had been restored. In a blackout Mars unsubscribed from an unrelated zone of Earth, and all its outside names missed. A move of one of Earth's suffixes did the same.
 
