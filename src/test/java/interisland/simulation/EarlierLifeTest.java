@@ -652,6 +652,8 @@ class EarlierLifeTest {
     }
     assertThat(shownSerialsOfShop()).isEmpty();
     assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(setSerial(SHOP, 2))
+        .hasMessageContaining("moved away before this island was restored");
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     add(SHOP, 5000);

@@ -9,6 +9,7 @@ import interisland.cluster.state.Replica;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
 import interisland.origin.update.UpdateCommand.Requests;
@@ -208,11 +209,13 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       checkNotMoved(zones, apex, origin);
     }
     if (SerialGuard.isHeldBack(origin, zone) && !SignerWaits.has(replica.store(), apex)) {
+      String cause =
+          LapsedZones.has(replica.store(), apex)
+              ? "it moved away before this island was restored"
+              : "this island was formed again";
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the zone "
-              + apex
-              + " is held back, as this island was formed again; see `interisland status`");
+          "the zone " + apex + " is held back, as " + cause + "; see `interisland status`");
     }
     if (followsPrimary.test(apex)) {
       throw new Refusal(
