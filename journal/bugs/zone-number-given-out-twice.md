@@ -1,6 +1,6 @@
 # A forgotten zone was dropped if its number was given out again and had gone
 
-It was left over from [the fix for a forgotten zone](rollback-drops-partial.md), and found by reading. **Open if the origin forgot more than 16 heartbeats that added zones.**
+It was left over from [the fix for a forgotten zone](rollback-drops-partial.md), and found by reading.
 
 **How it showed.** Earth added a zone, went back to a snapshot, and added and removed another before Luna heard it. Luna dropped its replica of the first, whole or partial, with no alarm.
 
@@ -18,7 +18,12 @@ It was left over from [the fix for a forgotten zone](rollback-drops-partial.md),
 So the origin stores every such heartbeat (`NumberingLog`), a subscriber states its last 16 when it opens a session, and later lists also name the first that differs. `RollbackTest.soItDoesAfterManyZonesHaveComeAndGone` tests it.
 That costs up to about 200 bytes in an opening, and a row of about 40 bytes at the origin for each such heartbeat, which is never dropped.
 
-**What is open.** A subscriber knows only the last 16. If the origin forgot more than those, and then gave as many numbers out again unheard, the zones of the earlier ones are still dropped (`many-zones-forgotten-and-reused`, in `RollbackTest`).
+**If the origin forgot more than those 16** (`many-zones-forgotten-and-reused`), the zones of the earlier ones were still dropped, even if it had given out only one number again.
+So an origin that lacks the oldest of a subscriber's 16 says so in its later lists. The subscriber cannot tell where the two histories parted, and keeps every zone that leaves with that list. Each hash also covers the one before, so that one match vouches for all earlier ones.
+`RollbackTest.aForgottenZoneStaysThoughManyLaterOnesWereForgottenToo` and `afterSuchARollbackIsAdoptedARemovalIsNoFork` test it.
+A zone that the origin truly removed just then is kept too, under `forked-history`, until an adoption.
+
+**What is left, by reading.** Only a direct subscriber states its 16. An island behind a hub relies on what the hub stated, so it can still drop such zones if it lags the hub by 16 or more of those heartbeats (`many-zones-forgotten-behind-a-hub`, in `RollbackTest`).
 
 **A lead that was no bug.** A partial replica that has forked, is hidden and is published again does stay pending, but under `older-serial`, and only until the origin's serial catches up. `RollbackTest.aForkedPartialReplicaThatIsHiddenAndPublishedFillsAgain` shows that.
 

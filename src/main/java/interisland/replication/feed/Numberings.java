@@ -11,13 +11,14 @@ import java.util.stream.Stream;
  * The last few heartbeats in which an origin gave out zone numbers, oldest first. An origin that
  * went back gives a number out a second time, and this shows that even if the zone has gone again.
  *
- * @param contested batches of any age that a subscriber knew with other zones
+ * @param contested batches of any age that a subscriber knew with other zones, and {@linkplain
+ *     Batch#denial denials}
  */
 record Numberings(List<Batch> batches, List<Batch> contested) {
   static final Numberings NONE = new Numberings(List.of(), List.of());
   private static final int MOST = 16;
 
-  /** The check is the start of a hash of the zones' apexes. */
+  /** The check is the start of a hash of the zones' apexes, and of the check before. */
   record Batch(long firstId, int check) {
     static Batch of(List<Listing> numbered) {
       ByteWriter apexes = new ByteWriter();
@@ -25,10 +26,30 @@ record Numberings(List<Batch> batches, List<Batch> contested) {
       return new Batch(
           numbered.getFirst().id(), ByteBuffer.wrap(Sha256.of(apexes.toBytes())).getInt());
     }
+
+    /** Says that the origin's history lacks this batch. No zone has the number 0. */
+    Batch denial() {
+      return new Batch(0, 31 * check + Long.hashCode(firstId));
+    }
   }
 
+  /** The batch as it follows these, so that two histories that have parted never agree again. */
+  Batch chain(Batch next) {
+    return batches.isEmpty()
+        ? next
+        : new Batch(next.firstId, 31 * batches.getLast().check + next.check);
+  }
+
+  /** An origin that went back may do again just what it had forgotten. */
   Numberings with(Batch next) {
-    return new Numberings(append(batches, next), contested);
+    return new Numberings(
+        append(batches, next),
+        contested.stream().filter(each -> !each.equals(next.denial())).toList());
+  }
+
+  /** Whether there may have been batches before these. */
+  boolean isFull() {
+    return batches.size() == MOST;
   }
 
   Numberings withContested(Batch batch) {
@@ -41,9 +62,13 @@ record Numberings(List<Batch> batches, List<Batch> contested) {
   }
 
   /**
-   * The first number that stands for another zone in these than in an earlier list, if any does.
+   * The first number that stands for another zone in these than in an earlier list, if any does. If
+   * the two parted before all that the earlier one names, any number may.
    */
   long reusedFrom(Numberings earlier) {
+    if (earlier.batches.stream().map(Batch::denial).anyMatch(contested::contains)) {
+      return 0;
+    }
     return Stream.concat(batches.stream(), contested.stream())
         .filter(batch -> earlier.spans(batch.firstId) && !earlier.batches.contains(batch))
         .mapToLong(Batch::firstId)

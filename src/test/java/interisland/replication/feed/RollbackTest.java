@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -271,12 +272,74 @@ class RollbackTest {
         .isEqualTo(Status.OK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,17,16", "false,17,16", "true,1,30", "true,60,30"})
+  void aForgottenZoneStaysThoughManyLaterOnesWereForgottenToo(boolean whole, int made, int later) {
+    Island luna = forgetAndReuse(whole, made, later);
+    assertThat(luna.zone("late.earth")).isNotNull();
+    assertThat(luna.zone("late.earth").size()).isPositive();
+    assertThat(luna.alarms()).singleElement().asString().contains("forked-history");
+
+    luna.order(new FeedCommand.Adopt("earth"));
+    assertThat(luna.zone("late.earth")).isNull();
+  }
+
   @Test
-  @KnownBug("many-zones-forgotten-and-reused")
-  void soItDoesIfManyLaterZonesWereForgottenToo() {
-    assertThat(forgetAndReuse(true, 17, 16).zone("late.earth"))
-        .as("many-zones-forgotten-and-reused")
-        .isNotNull();
+  @KnownBug("many-zones-forgotten-behind-a-hub")
+  void soItDoesAtAnIslandThatLagsFarBehindItsHub() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    var _ = sea.found("hub");
+    Island ceres = sea.found("ceres", "*.earth.");
+    earth.add("late.earth", 3);
+    sea.run(70_000);
+    sea.network.open = (_, to) -> !to.equals("ceres");
+    for (int i = 0; i < 20; i++) {
+      earth.add("later" + i + ".earth", 3);
+    }
+    sea.run(70_000);
+    Island back = sea.rollBack("earth");
+    for (int i = 0; i < 20; i++) {
+      back.add("other.earth", 3);
+      back.replica.entry(() -> back.remove(Name.of("other.earth")));
+    }
+    sea.run(260_000);
+    sea.network.open = (_, _) -> true;
+    sea.run(260_000);
+    assertThat(ceres.zone("late.earth")).as("many-zones-forgotten-behind-a-hub").isNotNull();
+  }
+
+  @Test
+  void afterSuchARollbackIsAdoptedARemovalIsNoFork() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "*.earth.");
+    for (int i = 0; i < 20; i++) {
+      earth.add("late" + i + ".earth", 3);
+    }
+    sea.run(70_000);
+    Island back = sea.rollBack("earth");
+    back.add("other.earth", 3);
+    back.replica.entry(() -> back.remove(Name.of("other.earth")));
+    sea.run(260_000);
+    for (Island island : List.of(hub, ceres)) {
+      assertThat(island.zone("late0.earth")).isNotNull();
+      island.order(new FeedCommand.Adopt("earth"));
+      sea.run(70_000);
+    }
+
+    for (int i = 0; i < 20; i++) {
+      back.add("late" + i + ".earth", 3);
+    }
+    sea.awaitEqual("late0.earth", back, hub, ceres);
+    ceres.restart();
+    back.replica.entry(() -> back.remove(Name.of("late0.earth")));
+    sea.run(130_000);
+    for (Island island : List.of(hub, ceres)) {
+      assertThat(island.zone("late0.earth")).isNull();
+      assertThat(island.alarms()).isEmpty();
+    }
   }
 
   private static Island forgetAndReuse(boolean whole, int zones) {
