@@ -1,6 +1,6 @@
 # A restored island shows an old origin's copy of a zone that has moved
 
-Script: `restored_replica_shows_old_origins_copy`. Found by the independent check of the operator's tools. **Open for partial replicas.**
+Script: `restored_replica_shows_old_origins_copy`. Found by the independent check of the operator's tools. **Open if the old origin cannot tell of the move.**
 
 **How it shows.** Tharsis holds a zone whole and is backed up. The zone moves from Earth to Luna, and Earth has yet to remove its copy. Tharsis shows Luna's serial 2 and is then restored. In about one restore of two it answers with serial 1, as fresh, for up to two seconds. 0.3.0 has it too.
 By reading, it lasts for as long as the only island heard is an old origin that has not heard of the move.
@@ -16,8 +16,12 @@ The numbers are not signed, which lets a hub withhold a zone, as it could before
 
 **Cost.** A few bytes in each heartbeat while a move is unfinished.
 
-**What is open.** The old origin still answers requests for single names, and its reply confirms a restored partial replica (`restored-partial-of-a-moved-zone`, in the same class).
-Two fixes were weighed by reading, and neither was tried. The restored island could check a reply against `CededListings`, but a reply can overtake the list. The old origin could hold all requests for a ceded zone, which changes every move for the sake of this one.
-An old origin that has not heard of the move has nothing to tell, and one at 0.3, or a hub at 0.3, does not tell it (`restored-before-an-untold-move`).
+**Partial replicas** (`restored-partial-of-a-moved-zone`). The old origin still answered requests for single names, and its seal confirmed a restored partial replica.
+An origin forgets what it told an island when that is restored. So from format 4 it seals a ceded zone only for an island that has had a seal of it since (`Subscriptions.isCededBefore`). The others wait until they hear of the move, or it is called off.
+No message changed, and it works for an asker at 0.3. Checking a reply against `CededListings` lost, since a reply can overtake the list.
+`MoveTest.norDoesARestoredPartialReplica` and the three tests after it show it. The first now also lets the origin hear of the new epoch, which real streams do and the post in memory did not.
+The cost is that an island's first miss in a moving zone stays pending until it hears of the move, or for up to a heartbeat after the move is called off.
+
+**What is open.** An old origin that has not heard of the move has nothing to tell, and one at 0.3, or a hub at 0.3, does not tell it (`restored-before-an-untold-move`).
 
 **An independent check of the fix reports:** "Its script showed no older serial in 8 restores. I did not vary it."

@@ -284,6 +284,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().successions.isMoving(name);
   }
 
+  /** Whether an own zone is no longer under this island's suffixes. */
+  public boolean isCeded(Name apex) {
+    return registry().moves.ceded.contains(apex);
+  }
+
   /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
   public boolean isUnlistedAfter(String origin, Name apex, long time) {
     Feed feed = registry().feeds.get(origin);

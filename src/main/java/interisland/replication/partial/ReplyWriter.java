@@ -376,6 +376,9 @@ final class ReplyWriter {
   }
 
   private boolean takesLateVerdicts(Zone zone) {
+    if (subscriptions.isCededBefore(subscriber, zone.apex())) {
+      return false;
+    }
     Served served = subscriber.zones().get(zone.apex());
     return served == null
         ? !subscriptions.hasUnmarked(zone.apex())
@@ -514,11 +517,16 @@ final class ReplyWriter {
     return sections;
   }
 
-  /** Null for a zone that is held back, or awaits its first verdict from a resolver. */
+  /**
+   * Null for a zone that is held back, has moved away, or awaits its first verdict from a resolver.
+   */
   private ReplySection.@Nullable End ending(Name apex, Served served) {
     Zone zone = finder.own(zones.get(apex));
     if (zone == null) {
       return new ReplySection.Gone();
+    }
+    if (subscriptions.isCededBefore(subscriber, apex)) {
+      return null; // each heartbeat looks again, as the zone's bound has not been told
     }
     served.staleAfterMs = zone.info().staleAfterMs();
     served.confirmedAt =

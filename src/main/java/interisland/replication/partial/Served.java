@@ -34,6 +34,10 @@ final class Served {
   /** How many marks were looked at since the last seal, for the leader. It is not stored. */
   long looks;
 
+  boolean wasSealed() {
+    return staleAfterMs != 0;
+  }
+
   void looked() {
     marked--;
     looks++;

@@ -257,6 +257,15 @@ final class Subscriptions implements Ledger.Listener {
     return SerialGuard.isHeldBack(replica.island(), zone) || lists.isHidingInDoubt(zone.apex());
   }
 
+  /**
+   * Whether the zone has moved away, and the island has had no seal of it in its present life. That
+   * island may have shown the new origin's zone before a restore, so it gets none now (P2).
+   */
+  boolean isCededBefore(NameSubscriber subscriber, Name apex) {
+    Served served = subscriber.zones().get(apex);
+    return replica.format() > 3 && lists.isCeded(apex) && (served == null || !served.wasSealed());
+  }
+
   /** Answers the requests that waited, if this is an own zone that is shown again. */
   void released(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);

@@ -66,13 +66,18 @@ final class SweepPace {
     Name apex = starved != null && share.room(subscriber) > 0 ? starved : null;
     starved = apex == null ? starved : null;
     if (apex == null && resend) {
-      apex = subscriber.unchecked.stream().filter(this::canSeal).findFirst().orElse(null);
+      apex =
+          subscriber.unchecked.stream()
+              .filter(each -> canSeal(subscriber, each))
+              .findFirst()
+              .orElse(null);
     }
     return apex == null ? null : new PartialCommand.BeginSweep(island, apex);
   }
 
-  private boolean canSeal(Name apex) {
-    return Sweep.canSeal(subscriptions, replica.zones().snapshot().get(apex));
+  private boolean canSeal(NameSubscriber subscriber, Name apex) {
+    return Sweep.canSeal(subscriptions, replica.zones().snapshot().get(apex))
+        && !subscriptions.isCededBefore(subscriber, apex);
   }
 
   /** The zone that has been starved for longest, if any is. */
@@ -85,7 +90,7 @@ final class SweepPace {
       Served served = subscriber.served(apex);
       long backlog = subscriptions.hasUnmarked(apex) ? Long.MAX_VALUE : served.marked;
       Zone zone = replica.zones().snapshot().get(apex);
-      if (zone == null || backlog == 0 || !canSeal(apex)) {
+      if (zone == null || backlog == 0 || !canSeal(subscriber, apex)) {
         continue;
       }
       long sequence = zone.head().sequence();

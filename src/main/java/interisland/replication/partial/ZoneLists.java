@@ -64,6 +64,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether an own zone is no longer under this island's suffixes. */
+  default boolean isCeded(Name apex) {
+    return false;
+  }
+
   /** Whether it is still in the federation. */
   default boolean isIsland(String name) {
     return true;
@@ -89,6 +94,11 @@ public interface ZoneLists {
       @Override
       public boolean isMoving(Name name) {
         return feeds.isMoving(name);
+      }
+
+      @Override
+      public boolean isCeded(Name apex) {
+        return feeds.isCeded(apex);
       }
 
       @Override

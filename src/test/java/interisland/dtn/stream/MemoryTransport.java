@@ -56,13 +56,7 @@ public final class MemoryTransport implements Transport {
       MemoryTransport old = posts.put(island, post);
       if (old != null) {
         old.queued.clear();
-        for (MemoryTransport other : new TreeMap<>(posts).values()) {
-          if (!other.equals(post)) {
-            other.queued.removeIf(waiting -> waiting.message().to().equals(island));
-            other.replica.entry(
-                () -> other.readers.values().forEach(reader -> reader.restarted(island)));
-          }
-        }
+        post.startOver();
       }
       return post;
     }
@@ -80,6 +74,20 @@ public final class MemoryTransport implements Transport {
     this.network = network;
     this.replica = replica;
     replica.state.loop().repeat(10, this::deliver);
+  }
+
+  /**
+   * The others drop what they had for this island and hear of its new epoch, as after a restore.
+   */
+  public void startOver() {
+    String island = replica.state.island();
+    for (MemoryTransport other : new TreeMap<>(network.posts).values()) {
+      if (!other.equals(this)) {
+        other.queued.removeIf(waiting -> waiting.message().to().equals(island));
+        other.replica.entry(
+            () -> other.readers.values().forEach(reader -> reader.restarted(island)));
+      }
+    }
   }
 
   private void deliver() {

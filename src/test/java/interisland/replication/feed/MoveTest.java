@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -126,16 +127,75 @@ class MoveTest {
   }
 
   @Test
-  @KnownBug("restored-partial-of-a-moved-zone")
   void norDoesARestoredPartialReplica() {
+    Move move = restoreVestaInAMove();
+    move.earth.restart();
+    move.sea.run(70_000);
+    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.MISS);
+
+    move.take(List.of(Step.LUNA_HEARS, Step.LUNA_ADDS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
+    move.take(List.of(Step.EARTH_REMOVES)).finish();
+  }
+
+  @Test
+  void itIsShownAgainIfTheMoveIsCalledOff() {
+    Move move = restoreVestaInAMove();
+    move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
+    move.sea.run(130_000);
+    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.OK);
+    move.settleOn(move.earth, move.luna);
+  }
+
+  @Test
+  void itsTicketIsAnsweredIfTheOldOriginRemovesTheZoneFirst() {
+    Move move = restoreVestaInAMove();
+    move.take(List.of(Step.EARTH_REMOVES, Step.LUNA_HEARS, Step.LUNA_ADDS));
+    move.take(List.of(Step.HUB_HEARS, Step.OUTPOSTS_HEAR)).finish();
+  }
+
+  /** The hub never had a name of the zone, just like an island whose backup had none. */
+  @ParameterizedTest
+  @CsvSource({"false,4", "true,4", "false,3", "true,3"})
+  void aFirstRequestForAZoneThatHasMovedWaitsForItsRightOrigin(boolean calledOff, int format) {
+    Move move = new Move(THROUGH_HUB, 4, format);
+    Island late = move.hub;
+    move.mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(ALL)));
+    move.luna.order(new FeedCommand.Unsubscribe(Archipelago.patterns(ALL)));
+    move.sea.run(200_000);
+    Partials names = late.addPartials();
+    Tickets tickets = late.replica.state.add(new Tickets(late.replica.state, late.ledger, names));
+    tickets.found(new byte[32], 10);
+    move.hear(move.earth);
+    Requester host = new Requester(InetAddress.getLoopbackAddress(), "host");
+    late.replica.await(
+        desk(tickets, late.replica, late.replica.state.loop()).issue(host, HOST, Type.A, false));
+    move.sea.run(130_000);
+    assertThat(move.answer(late).status()).isEqualTo(Answer.Status.MISS);
+    assertThat(tickets.open()).isOne();
+
+    if (calledOff) {
+      move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
+    } else {
+      move.hear(move.luna);
+      move.luna.replica.entry(() -> move.luna.create(FARM, 5, 1000));
+      move.hear(late);
+    }
+    move.sea.run(130_000);
+    assertThat(move.answer(late).status()).isEqualTo(Answer.Status.OK);
+    assertThat(late.zone(FARM).info().origin()).isEqualTo(calledOff ? "earth" : "luna");
+    assertThat(tickets.open()).isZero();
+  }
+
+  private static Move restoreVestaInAMove() {
     Move move = new Move(THROUGH_HUB, 4, 4);
     move.take(List.of(Step.EARTH_HEARS));
     move.vesta.restore();
+    move.vesta.post.startOver();
     move.vesta.replica.entry(move.vestasNames::restored);
     move.sea.run(200_000);
-    assertThat(move.answer(move.vesta).status())
-        .as("restored-partial-of-a-moved-zone")
-        .isEqualTo(Answer.Status.MISS);
+    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.MISS);
+    move.goOn();
+    return move;
   }
 
   @Test
