@@ -13,6 +13,10 @@ An upstream that has another history there says so, and sends nothing more in th
 
 **What is left.** A head that is older than the history which the origin keeps cannot be compared. A hub that already has a copy, and no history back to the head, may send it before the origin has answered (`hubs-copy-over-a-fork`, in `WholeForOthersTest`). Waiting for that answer would keep every such copy from an island that is cut off from the origin.
 
+**An attempt at that was taken out.** A hub whose history began after the head paused that one zone and said so. The subscriber opened a new session once a reply of the origin had moved its head.
+The known test then passed, and with no fork the zone filled once the origin was heard. But an island with no fork, whose names were one transaction older than the hub's copy, got no copy while the origin was cut off.
+Nor did it end the bug: when the origin had gone back three transactions and made one, the hub's copy was behind the head, and still replaced the names. Pausing then too would hold up every island whose hub is merely behind.
+
 **Test.** `WholeForOthersTest.aCopyWithAnotherHistoryAtTheSameVersionIsAFork`, `aCopyDoesNotReplaceNamesThatAwaitAComparison`, `aCopyWithAnotherHistoryAtALaterVersionIsAFork` and `soIsOneThatAHubPassesOn`.
 
 **Cost.** A copy that is put off is sent again, and `feed-rejected` may show until then. The origin's other zones wait for the new session too. An opening or a widening grows by about 12 bytes for each such replica.

@@ -22,6 +22,11 @@ It decides from the snapshot that it answers from, so an update shows at once. I
 **What is open.** An island with a partial replica still refuses these names. It would have to ask for every name under the suffix that is in no zone, and the origin would have to tell a name's end as a refusal, which is where the first fix failed.
 `ZoneAboveTest.aSuffixDoesNotHideThemAtAnIslandThatFetchesTheRootZonesNames` is expected to fail.
 
+**A second attempt, for partial replicas, was taken out.** The claim stayed. A name under the suffix with no verdict missed, the origin answered it from the zone above, and the replica showed only a verdict with records, so nothing could be denied.
+The merged name was then fetched, and an absent one was refused after its round trip. But a replica cannot know whether any name was merged, so it broke islands that have none.
+An alias in a whole zone whose target is under the suffix and in no zone had been answered at once, and now missed, so it would be lost for a blackout.
+With an origin in format 3 a refusal became a miss, which failed `ZoneAboveTest.theSecondSuffixOfAnOlderOriginStillBarsItsZoneAbove`. A sound fix needs the origin to state which suffixes have merged names. Subscribing to the zone avoids the bug.
+
 **An independent check reports of the first fix:** "added and deleted a root zone's only name under a second suffix, with whole and partial replicas, which gave a lasting NXDOMAIN at the partial one and a second of wrong answers at the origin (two finds)."
 
 **An independent check of the fix reports:** "Asked 19 questions by DNS and HTTP at the origin and at a whole and a partial replica, read three gateways after each of 60 updates, and hid, published, removed and unsubscribed zones. Nothing was falsely denied; the partial replica still refuses the names, and gives an alias to one without its address."
