@@ -15,8 +15,11 @@ A resolver's names are dated likewise, and looked at again at once. The fix is a
 
 **Cost.** The stated age is made up. After a clock is set back, a zone with a sound source can be marked stale until its next confirmation arrives.
 
-**Open: `copy-after-a-corrected-clock`.** The origin's list keeps the future time until the primary is next checked, which a restart does at once. A whole copy that is taken before then looks fresh meanwhile.
-`FastOriginTest.norDoesACopyBeforeThePrimaryIsNextChecked` is expected to fail. An origin of 0.3 states the future time throughout (`corrected-clock-of-older-origin`, in the same class).
+**Whole copies** (`copy-after-a-corrected-clock`). The origin's list kept the future time until the primary was next checked, so a whole copy that was taken meanwhile looked fresh.
+From format 4 the list states the same time as the seals. The first heartbeat after a clock is set back goes through the whole list once to find such zones.
+`FastOriginTest.norDoesACopyBeforeThePrimaryIsNextChecked` shows it. `aCopyThatIsHeldStaysStaleUntilThePrimaryConfirmsIt` passed before too, and guards the way back to fresh.
+
+**What is open.** An origin of 0.3 states the future time throughout (`corrected-clock-of-older-origin`, in `FastOriginTest`).
 If the primary has been dead for longer than the clock was ahead, nothing lies in the future, and the age is too low by the clock's error.
 
 **An independent check of the fix reports:** "Both scripts of the record pass. After a clock three days fast was set right, dead sources read stale at the origin and at whole and partial replicas within 16 s, and fresh within 8 s of their return."

@@ -34,12 +34,12 @@ record Listing(long id, Shape shape, long sequence, long confirmedAt) {
     }
   }
 
-  static Listing of(long id, Zone zone) {
+  static Listing of(long id, Zone zone, long confirmedAt) {
     return new Listing(
         id,
         new Shape(zone.apex(), zone.head().epoch(), zone.info().staleAfterMs(), zone.whole()),
         zone.head().sequence(),
-        zone.info().confirmedAt());
+        confirmedAt);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -92,12 +93,18 @@ final class Publisher {
       own.catalog.all().forEach(listing -> replaced.add(listing.apex()));
       context.editor().snapshot().all().forEach(zone -> replaced(own, zone.apex()));
     }
+    if (context.replica().format() > 3 && context.replica().time() < own.state.beat.time()) {
+      // The clock was set back, so a listed confirmation may lie in the future.
+      own.catalog.all().stream()
+          .filter(old -> !old.hasMoved() && old.confirmedAt() > context.replica().time())
+          .forEach(old -> own.state.unlisted.add(old.id()));
+    }
     List<Listing> listed = new ArrayList<>();
     List<Long> delisted = new ArrayList<>();
     for (long id : own.state.unlisted) {
       Listing old = requireNonNull(own.catalog.get(id));
       if (!replaced.contains(old.apex())) {
-        Listing now = Listing.of(id, requireNonNull(ownZone(old.apex())));
+        Listing now = listing(id, requireNonNull(ownZone(old.apex())));
         if (!now.equals(old)) {
           listed.add(now);
         }
@@ -111,7 +118,7 @@ final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
-        Listing now = Listing.of(++own.state.lastZoneId, zone);
+        Listing now = listing(++own.state.lastZoneId, zone);
         listed.add(held.test(apex) ? now.mark(now.id(), epoch, context.replica().time()) : now);
       } else if (old != null && marked.test(apex)) {
         listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
@@ -133,6 +140,16 @@ final class Publisher {
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),
         change);
     own.state.unlisted.clear();
+  }
+
+  private Listing listing(long id, Zone zone) {
+    ZoneInfo info = zone.info();
+    return Listing.of(
+        id,
+        zone,
+        context.replica().format() > 3
+            ? info.credibleAt(context.replica().time())
+            : info.confirmedAt());
   }
 
   private @Nullable Zone ownZone(Name apex) {

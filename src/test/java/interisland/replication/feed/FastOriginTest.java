@@ -46,10 +46,30 @@ class FastOriginTest {
   }
 
   @Test
-  @KnownBug("copy-after-a-corrected-clock")
   void norDoesACopyBeforeThePrimaryIsNextChecked() {
     earth(4).clockErrorMs = 0;
-    assertThat(ageAtANewReplica(true)).as("copy-after-a-corrected-clock").isGreaterThan(SILENT_MS);
+    assertThat(ageAtANewReplica(true)).isGreaterThan(SILENT_MS);
+  }
+
+  @Test
+  void aCopyThatIsHeldStaysStaleUntilThePrimaryConfirmsIt() {
+    Island earth = earth(4);
+    var _ = ageAtANewReplica(true);
+    Island mars = sea.islands.get("mars");
+    earth.clockErrorMs = 0;
+    earth.add("other.earth.", 3);
+    assertThat(sea.scheduler.runUntil(() -> mars.ageMs("shop.earth.") < SILENT_MS, 200_000))
+        .isFalse();
+
+    Name apex = Name.of("shop.earth.");
+    ZoneInfo confirmed = earth.zone("shop.earth.").info().withConfirmedAt(sea.now());
+    earth.replica.entry(
+        () -> {
+          earth.replica.state.zones().setInfo(apex, confirmed);
+          earth.feeds.infoChanged(apex);
+        });
+    sea.run(70_000);
+    assertThat(mars.ageMs("shop.earth.")).isLessThan(90_000);
   }
 
   @Test
