@@ -491,10 +491,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `hide_known_only_to_a_stopped_gateway` | open; a fix failed | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
-| `copy-after-a-corrected-clock` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
-| `restored-partial-of-a-moved-zone` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
+| `restored-partial-of-a-moved-zone` | fixed | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `two-moves-heard-as-one` | partly fixed | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
 | `returning_gateway_counts_outage_twice` | fixed | [notes](bugs/returning_gateway_counts_outage_twice.md) |
 | `alias_moved_in_busy_zone_misses` | fixed | [notes](bugs/alias_moved_in_busy_zone_misses.md) |
@@ -519,8 +519,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed, but for witnesses at 0.3 | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
-| `many-zones-forgotten-and-reused` | open | [notes](bugs/zone-number-given-out-twice.md) |
-| `hubs-copy-over-a-fork` | open | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
+| `hubs-copy-over-a-fork` | open; a fix failed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `return-to-an-older-hub` | open | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
@@ -578,6 +578,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `repeated_takeover_keeps_older_serial` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `leap_waits_though_a_later_serial_was_told` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `lapsed-zone-names-the-wrong-cause` | fixed | [notes](bugs/lapsed-zone-names-the-wrong-cause.md) |
+| `many-zones-forgotten-behind-a-hub` | open | [notes](bugs/zone-number-given-out-twice.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

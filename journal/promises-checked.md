@@ -119,7 +119,7 @@ These leads were not followed:
 - A fresh export that edits a record which an update added is refused with the advice to edit a fresh export.
 - `salvage` without `--accept-loss` rewrites RocksDB's own files. The zones were the same afterwards.
 - After an upgrade from 0.1, `astray` still said that two gateways answered nothing, though they answered.
-- After a restart, DNS answered while HTTP still refused a connection.
+- After a restart, DNS answers up to a second before the HTTP port opens, since `Api.serve` lets the first DNS answer go first, as in 0.3.0. On busy cores that fails two given scripts, which wait only for DNS: `moved_zone_refused_for_good` and `damaged_write_ahead_file_enters_checkpoints`.
 - One record whose origin ran 0.3.0 refused names in a move.
 
 ## What the fixes cost
