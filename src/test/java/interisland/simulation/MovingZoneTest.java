@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -229,6 +230,71 @@ class MovingZoneTest {
     assertThat(lookUp("earth", WWW).status()).isEqualTo(Status.NXDOMAIN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatItsOldOriginAddedInABlackoutIsNotRefused(boolean wasASuffix) {
+    Name apex = wasASuffix ? NET : Name.of("lab.luna.");
+    Name name = Name.of("www." + apex);
+    addInABlackout(apex);
+    setSuffixes("luna", wasASuffix ? new Name[] {DEPOT} : new Name[] {DEPOT, NET});
+    setSuffixes("ceres", apex);
+    world.run(2000);
+    List<String> others = List.of("earth", "ceres", "vesta", "tharsis");
+    others.forEach(island -> ask(island, name));
+    for (boolean cut : List.of(true, false)) {
+      world.space.cutOff("luna", cut);
+      for (int turn = 0; turn < 1200; turn++, world.run(100)) {
+        assertThat(others).allMatch(island -> lookUp(island, name).status() == Status.MISS);
+      }
+      assertThat(others).allMatch(island -> gateway(island).island().tickets().open() == 1);
+    }
+
+    add("ceres", apex);
+    world.run(20_000);
+    for (String island : others) {
+      assertThat(lookUp(island, name).status()).as(island).isEqualTo(Status.OK);
+      assertThat(gateway(island).island().tickets().open()).as(island).isZero();
+    }
+  }
+
+  @Test
+  void aNewSuffixWithoutAZoneIsRefusedOnceItsOldIslandIsHeard() {
+    Name name = Name.of("www.lab.luna.");
+    world.run(5000);
+    world.space.cutOff("luna", true);
+    setSuffixes("ceres", name.parent());
+    world.run(2000);
+    List.of("earth", "ceres", "vesta", "tharsis").forEach(island -> ask(island, name));
+    world.space.cutOff("luna", false);
+    world.run(120_000);
+    for (String island : List.of("earth", "ceres", "vesta", "tharsis")) {
+      assertThat(lookUp(island, name).status()).as(island).isEqualTo(Status.REFUSED);
+      assertThat(gateway(island).island().tickets().open()).as(island).isZero();
+    }
+  }
+
+  @Test
+  @KnownBug("unheard-zone-under-a-zone")
+  void aZoneThatItsOldOriginAddedInABlackoutIsNotDeniedByTheZoneAbove() {
+    ask("earth", WWW);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    world.run(15_000);
+    addInABlackout(DEPOT);
+    setSuffixes("luna", NET);
+    world.run(90_000);
+    assertThat(lookUp("earth", WWW).status())
+        .as("unheard-zone-under-a-zone")
+        .isEqualTo(Status.MISS);
+  }
+
+  /** Earth knows Luna's list from before the addition. */
+  private void addInABlackout(Name apex) {
+    ask("earth", WWW);
+    world.run(5000);
+    world.space.cutOff("luna", true);
+    add("luna", apex);
+  }
+
   private Answer resolve(String origin, Name name) {
     ask("tharsis", name);
     world.run(10_000);
@@ -284,8 +350,12 @@ class MovingZoneTest {
   }
 
   private void add(String island) {
-    byte[] part = CopyCodec.encode(zone(DEPOT)).next();
-    order(island, new OwnZoneCommand.Add(DEPOT, 1, 0, part, true, World.DAY, false));
+    add(island, DEPOT);
+  }
+
+  private void add(String island, Name apex) {
+    byte[] part = CopyCodec.encode(zone(apex)).next();
+    order(island, new OwnZoneCommand.Add(apex, 1, 0, part, true, World.DAY, false));
   }
 
   private void order(String island, Command<?> command) {

@@ -40,7 +40,7 @@ final class Successions {
   /**
    * A suffix that an island lost, kept until its list shows nothing more under it.
    *
-   * @param blind that list is not known, so any zone may be under the suffix
+   * @param blind that list is unknown or too old, so any zone may be under the suffix
    */
   record Loss(Name suffix, String island, long at, boolean blind) {}
 
@@ -233,8 +233,16 @@ final class Successions {
   }
 
   private Loss loss(Name suffix, String island, long at) {
-    boolean unknown = registry.topology().isIsland(island) && heardAt(island, at) < 0;
+    // A list from before the move may lack a zone, and a refusal would end its tickets for good.
+    long needed = isBare(suffix) ? at : 0;
+    boolean unknown = registry.topology().isIsland(island) && heardAt(island, at) < needed;
     return new Loss(suffix, island, at, unknown && !owner(suffix).equals(island));
+  }
+
+  /** Whether the suffix's owner has no zone at it, and can have none above it. */
+  private boolean isBare(Name suffix) {
+    String owner = owner(suffix);
+    return !has(owner, suffix) && (suffix.isRoot() || !owner(suffix.parent()).equals(owner));
   }
 
   private boolean isOpen(Loss loss) {
