@@ -193,7 +193,7 @@ public record Restoration(
     if (next != serial(zone)) {
       Admission.checkUnsigned(
           zone,
-          "give --serial %s=%s, and then `zone load` it signed with a serial above any that was served. Until then its names miss"
+          "give --serial %s=%s, and then `zone load` it signed with a serial above any that was served, with --force if more than its signatures differ. Until then its names miss"
               .formatted(zone.apex(), Integer.toUnsignedString(serial(zone))));
     }
     if (SerialGuard.isNumberedBy(island, zone) && Admission.isSigned(zone)) {

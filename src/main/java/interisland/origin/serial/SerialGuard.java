@@ -256,7 +256,7 @@ public final class SerialGuard implements StateModule<Rewind> {
               SIGNER_ALARM,
               replica.island(),
               ("this island was restored, and the serials of %d signed zone(s), among them %s, could not leap, so their names miss."
-                      + " `zone load` each, signed with a serial above any that was served."
+                      + " `zone load` each, signed with a serial above any that was served, with --force if more than its signatures differ."
                       + " `interisland rewind %2$s` shows one as it is")
                   .formatted(awaitingSigner.size(), awaitingSigner.first()));
     }

@@ -2,11 +2,14 @@ package interisland.origin.zones;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
+import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Step;
 import java.util.HashMap;
@@ -14,6 +17,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.xbill.DNS.Type;
 
 /** Finds what a load would undo of the updates before it. Any one thread may use it. */
 public final class UndoneUpdates {
@@ -91,14 +96,32 @@ public final class UndoneUpdates {
                   undone.size() > MOST_LISTED ? "\n  and more, which --dry-run counts" : ""));
     }
     int serial = Serials.of(requireNonNull(held.soa()));
-    if (!seenAll && fileSerial != serial) {
+    if (!seenAll && fileSerial != serial && !onlyRenewsSignatures()) {
+      String remedy =
+          Admission.isSigned(held)
+              ? "Check"
+              : "Edit a fresh `zone export` and leave its serial at %s, or check"
+                  .formatted(Integer.toUnsignedString(serial));
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("the history of %s no longer goes back to its last load, so the file may undo updates. It would delete %,d records and add %,d."
-                  + " Edit a fresh `zone export` and leave its serial at %s, or check with --dry-run and use --force")
-              .formatted(
-                  held.apex(), deletes.size(), adds.size(), Integer.toUnsignedString(serial)));
+                  + " %s with --dry-run and use --force")
+              .formatted(held.apex(), deletes.size(), adds.size(), remedy));
     }
+  }
+
+  /** Whether the load only puts new signatures in the place of old ones, and so keeps all data. */
+  private boolean onlyRenewsSignatures() {
+    return !differ(soa, requireNonNull(held.soa()))
+        && Stream.concat(deletes.stream(), adds.stream())
+            .allMatch(record -> record.type() == Type.RRSIG)
+        && signedSets(deletes).equals(signedSets(adds));
+  }
+
+  private static Set<Map.Entry<Name, Integer>> signedSets(Set<Rr> signatures) {
+    return signatures.stream()
+        .map(signature -> Map.entry(signature.owner(), Admission.covered(signature)))
+        .collect(toSet());
   }
 
   private static Rr withoutTtl(Rr record) {

@@ -75,6 +75,39 @@ class UndoneUpdatesTest {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void newSignaturesAloneNeedNoHistory() {
+    List<Rr> old = List.of(signature("SOA", 1));
+    List<Rr> fresh = List.of(signature("SOA", 2));
+    update(new Delta(soa(2, 60), List.of(), old));
+    Zone held = Objects.requireNonNull(tables.snapshot().get(EARTH));
+    assertThatCode(
+            () -> new UndoneUpdates(held, new Delta(soa(9, 60), old, fresh)).requireNone(false, 9))
+        .doesNotThrowAnyException();
+
+    for (Delta more :
+        List.of(
+            new Delta(soa(9, 30), old, fresh),
+            new Delta(soa(9, 60), old, List.of()),
+            new Delta(soa(9, 60), old, List.of(signature("NS", 2))),
+            new Delta(soa(9, 60), List.of(old.getFirst(), OTHER), fresh),
+            new Delta(soa(9, 60), old, List.of(fresh.getFirst(), HOST)),
+            new Delta(
+                soa(9, 60),
+                List.of(OTHER),
+                List.of(RecordText.parse("other.earth. 60 IN A 10.0.0.3"))))) {
+      assertThatThrownBy(() -> new UndoneUpdates(held, more).requireNone(false, 9))
+          .hasMessageContaining("--force")
+          .hasMessageNotContaining("leave its serial");
+    }
+  }
+
+  private static Rr signature(String type, int keyTag) {
+    return RecordText.parse(
+        "earth. 60 IN RRSIG %s 13 1 60 20400101000000 20200101000000 %d earth. AAAA"
+            .formatted(type, keyTag));
+  }
+
   private void update(Delta delta) {
     Draft draft = ledger.draft(EARTH);
     draft.apply(delta);
