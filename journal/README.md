@@ -579,6 +579,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `leap_waits_though_a_later_serial_was_told` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `lapsed-zone-names-the-wrong-cause` | fixed | [notes](bugs/lapsed-zone-names-the-wrong-cause.md) |
 | `many-zones-forgotten-behind-a-hub` | open | [notes](bugs/zone-number-given-out-twice.md) |
+| `move_of_unheard_zone_refuses_tickets` | partly fixed | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
+| `unheard-zone-under-a-zone` | open | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
+| `signed_zone_refuses_the_load_that_its_restore_asks_for` | fixed | [notes](bugs/signed_zone_refuses_the_load_that_its_restore_asks_for.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
