@@ -17,12 +17,14 @@ A second cause showed in the test. A zone that Luna held back was in Luna's list
 
 **Not taken.** Luna could keep back its answer and relay Earth's names. But Earth names hidden zones only to the island that has the suffix, and that would make Io depend on Luna staying in reach.
 
-**Two moves heard as one.** Such an island never learnt who had the suffix in between, and dropped that island's word. Now an island remembers who had each suffix straight after it, until the suffix comes back, and names that one in its answer too.
+**Two moves heard as one.** Such an island never learnt who had the suffix in between, and dropped that island's word. Now an island's answer also names [those that it has seen lose the suffix](heir_that_never_heard_breaks_the_chain.md).
 That also serves an island that joins with a suffix which the island above had given to another.
-`EarlierIslandsTest.theLastIslandNeverHearsOfTheSecond` and `anIslandJoinsWithASuffixThatTheOneAboveHadGivenToAnother` fail without it. It was not tried on separate processes.
+`EarlierIslandsTest.theLastIslandNeverHearsOfTheSecond` and `anIslandJoinsWithASuffixThatTheOneAboveHadGivenToAnother` fail without it.
 The cost is a wait for each island in between, whose orders are carried out again even if a later island had published the zone.
 
 **Still open.** If the first island too hears of both moves at once, nobody names the one in between (`two-moves-heard-as-one`, in `EarlierIslandsTest`).
+Nor does an island that heard of no move at all, when the suffix goes from it back to the first. The first could ask all that it saw, but then every return of a suffix would carry out old orders again.
+[An old list can also free the zone](first_islands_list_frees_zone_hidden_in_between.md).
 The directory keeps only the latest statement on each party. An authority could state a suffix's earlier islands, which changes signed statements that 0.3 must pass on.
 
 **An independent check of the fix reports:** "Its script passes. A suffix that moves in two orders, with no owner in between, still leaks, and one that is narrowed during the wait holds public zones back for good (two finds, both old)."

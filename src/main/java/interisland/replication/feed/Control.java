@@ -127,7 +127,8 @@ record Control(String origin, long session, Body body, Evidence evidence) {
   /**
    * From their old island, in no session: it has named every zone that it hid under them.
    *
-   * @param unheard the islands that had them earlier, whose word it still lacks, or had them next
+   * @param suffixes none if it has just heard of a move, and is to be asked again
+   * @param unheard the other islands that had them, and whose word it lacks
    */
   record Ceded(List<ZonePattern> suffixes, List<Former> unheard) implements Body {}
 

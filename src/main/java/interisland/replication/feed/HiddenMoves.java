@@ -9,7 +9,6 @@ import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
 import interisland.zone.Claim;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,10 @@ record HiddenMoves(Context context, Registry registry) {
     /** By their old origin, the hidden zones that wait until we hear of their move. */
     SortedMap<String, NavigableSet<Name>> foretold = new TreeMap<>();
 
-    /** By their new origin, the suffixes of which it is still to hear that all has been told. */
+    /**
+     * By their new origin, the suffixes on which it is owed an answer. With none it is only told to
+     * ask: an answer that is sent unasked may arrive after later moves, and pass for one on those.
+     */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, NavigableSet<Name>> ceded = new TreeMap<>();
 
@@ -55,9 +57,8 @@ record HiddenMoves(Context context, Registry registry) {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<Control.Former> vacant = new ArrayList<>();
 
-    /** The suffixes that have left us and not come back, each with the island that had it next. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    List<Control.Former> heirs = new ArrayList<>();
+    List<Trails.Trail> trails = new ArrayList<>();
   }
 
   private State state() {
@@ -77,9 +78,9 @@ record HiddenMoves(Context context, Registry registry) {
     if (registry.settings.hiddenMoves != null) {
       state().vacant.forEach(former -> owners.put(former.suffix(), former.island()));
       state().vacant.clear();
-      state().heirs.removeIf(heir -> isOurs(heir.suffix()));
     }
     before.forEach(claim -> owners.put(claim.suffix(), claim.island()));
+    new Trails(state().trails).moved(owners, registry.topology(), self);
     NavigableSet<Name> suffixes = new TreeSet<>(owners.keySet());
     suffixes.addAll(registry.topology().suffixes().keySet());
     for (Name suffix : suffixes) {
@@ -92,9 +93,7 @@ record HiddenMoves(Context context, Registry registry) {
         state().gains.add(new Gain(suffix, old, context.replica().time()));
         registry.vetting.gained(suffix, suffixes, old);
       } else if (self.equals(old) && !isOurs(suffix)) {
-        String heir = requireNonNull(registry.topology().owner(suffix));
-        state().heirs.add(new Control.Former(suffix, heir));
-        cede(heir, suffix);
+        var _ = owed(requireNonNull(registry.topology().owner(suffix)));
       }
     }
     NavigableSet<Name> apexes = new TreeSet<>(registry.moves.ceded);
@@ -123,9 +122,9 @@ record HiddenMoves(Context context, Registry registry) {
     }
   }
 
-  private void cede(String heir, Name suffix) {
+  private NavigableSet<Name> owed(String heir) {
     var _ = untold(heir);
-    state().ceded.computeIfAbsent(heir, _ -> new TreeSet<>()).add(suffix);
+    return state().ceded.computeIfAbsent(heir, _ -> new TreeSet<>());
   }
 
   /** Tells an island again what we hid under those of these suffixes that are its own here. */
@@ -133,7 +132,7 @@ record HiddenMoves(Context context, Registry registry) {
     for (ZonePattern pattern : suffixes) {
       Name suffix = pattern.name();
       if (island.equals(registry.topology().owner(suffix))) {
-        cede(island, suffix);
+        owed(island).add(suffix);
         Stream.concat(registry.moves.ceded.stream(), absent())
             .filter(apex -> apex.isWithin(suffix) && registry.isHidden(apex))
             .filter(apex -> island.equals(registry.topology().owner(apex)))
@@ -234,7 +233,9 @@ record HiddenMoves(Context context, Registry registry) {
               .filter(registry::isHidden)
               .collect(Collectors.partitioningBy(registry.moves.ceded::contains));
       Stream.of(true, false).map(byLife::get).forEach(names -> name(heir, names));
-      if (suffixes != null) {
+      if (suffixes != null && suffixes.isEmpty()) {
+        send(heir, ceded(heir, List.of()));
+      } else if (suffixes != null) {
         suffixes.stream()
             .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
             .forEach(some -> send(heir, ceded(heir, some)));
@@ -247,26 +248,17 @@ record HiddenMoves(Context context, Registry registry) {
     return new Control.Ceded(
         suffixes.stream().map(ZonePattern::new).toList(),
         suffixes.stream()
-            .flatMap(each -> Stream.concat(registry.vetting.unheard(each, heir), next(each, heir)))
+            .flatMap(
+                each -> Stream.concat(registry.vetting.unheard(each, heir), between(each, heir)))
             .distinct()
             .toList());
   }
 
-  /**
-   * The islands that had a suffix, or a part of it, straight after us. Its owner does not know of
-   * them if it has heard two moves as one.
-   */
-  private Stream<Control.Former> next(Name suffix, String owner) {
-    Stream<Control.Former> whole =
-        state().heirs.stream()
-            .filter(heir -> suffix.isWithin(heir.suffix()))
-            .max(Comparator.comparingInt(heir -> heir.suffix().length()))
-            .map(heir -> new Control.Former(suffix, heir.island()))
-            .stream();
-    return Stream.concat(
-            whole, state().heirs.stream().filter(heir -> heir.suffix().isWithin(suffix)))
-        .filter(heir -> !heir.island().equals(owner))
-        .filter(heir -> owner.equals(registry.topology().owner(heir.suffix())));
+  private Stream<Control.Former> between(Name suffix, String owner) {
+    return new Trails(state().trails)
+        .formers(suffix)
+        .filter(former -> !former.island().equals(owner))
+        .filter(former -> owner.equals(registry.topology().owner(former.suffix())));
   }
 
   private void name(String heir, List<Name> apexes) {

@@ -192,10 +192,12 @@ final class Hiding {
     followMoves();
   }
 
-  /** An old origin has named all that it hid under some suffixes. */
+  /**
+   * An old origin has named all that it hid under some suffixes, or with none is ready to be asked.
+   */
   void ceded(String island, Control.Ceded answer) {
     followMoves();
-    if (registry.get().hiddenMoves.heardWhole(island)) {
+    if (registry.get().hiddenMoves.heardWhole(island) && !answer.suffixes().isEmpty()) {
       registry.get().vetting.answered(island, answer).forEach(this::follow);
     } else {
       registry.get().vetting.askAgain(island);

@@ -173,6 +173,54 @@ class EarlierIslandsTest {
     assertThat(io.alarms()).noneMatch(alarm -> alarm.startsWith("hiding-unheard"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"io", "mars"})
+  void theSecondNeverHearsThatItHadTheSuffix(String second) {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io");
+    give(SUFFIX, second, earth, luna);
+    hideAtLuna(SUFFIX, earth, luna);
+    earth.restart();
+    move(SUFFIX, "io");
+    requireHidden(io);
+    sea.awaitEqual(OPEN, io, mars);
+  }
+
+  @Test
+  void onlyTheSecondMissesTheFirstMove() {
+    sea.found("luna");
+    Island io = sea.found("io");
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    give(SUFFIX, "luna", earth, mars, io);
+    move(SUFFIX, "io");
+    requireHidden(io);
+    sea.awaitEqual(OPEN, io, mars);
+  }
+
+  @Test
+  void whatTheFirstSaidAtAnEarlierMoveComesLate() {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io", "*.earth.");
+    sea.run(70_000);
+    sea.network.lost = sent -> sent.from().equals("earth") && late.add(sent);
+    give(SUFFIX, "io", earth, luna, mars);
+    hideAtLuna(SUFFIX, earth, luna, mars);
+    move(SUFFIX, "io");
+    requireVetted(io);
+  }
+
+  @Test
+  void aPartMovesOnAsTheRestComesBack() {
+    Island luna = sea.found("luna");
+    Island io = sea.found("io");
+    hideAtLuna(SUFFIX, earth, luna, mars);
+    sea.federation = sea.giving(SUFFIX, "nobody");
+    sea.federation = sea.giving(OPEN, "io");
+    move(VAULT, "io");
+    requireHidden(io);
+    sea.awaitEqual(OPEN, io, mars);
+  }
+
   @Test
   @KnownBug("two-moves-heard-as-one")
   void norDoesTheFirst() {
@@ -181,6 +229,19 @@ class EarlierIslandsTest {
     hideAtLuna(SUFFIX, luna, mars);
     move(SUFFIX, "io");
     io.add(VAULT, 3);
+    sea.run(260_000);
+    assertThat(atMars(VAULT)).as("two-moves-heard-as-one").isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  @KnownBug("two-moves-heard-as-one")
+  void itComesBackFromAnIslandThatHeardOfNoMove() {
+    Island luna = sea.found("luna");
+    sea.found("io");
+    hideAtLuna(SUFFIX, earth, luna, mars);
+    give(SUFFIX, "io", earth, luna, mars);
+    move(SUFFIX, "nobody");
+    earth.add(VAULT, 3);
     sea.run(260_000);
     assertThat(atMars(VAULT)).as("two-moves-heard-as-one").isNotEqualTo(Status.OK);
   }
@@ -224,10 +285,14 @@ class EarlierIslandsTest {
     return sea.found("luna");
   }
 
-  private void hideAtLuna(String suffix, Island... informed) {
-    sea.federation = sea.giving(suffix, "luna");
+  private void give(String suffix, String heir, Island... informed) {
+    sea.federation = sea.giving(suffix, heir);
     List.of(informed).forEach(island -> island.order(new DirectoryCommand.Replace(sea.federation)));
     sea.run(70_000);
+  }
+
+  private void hideAtLuna(String suffix, Island... informed) {
+    give(suffix, "luna", informed);
     sea.islands.get("luna").order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
   }
 
