@@ -210,7 +210,7 @@ final class ReplyReader {
       Zone zone = zones.get(section.apex());
       if (!Leftovers.speaksFor(origin, zones, section.apex())
           || (replica.format() > 2 && section.apex().equals(Overrides.APEX))) {
-        disown(origin, section, origin.backlog.answered() > 0 || reply.late() > 0);
+        disown(origin, section, reply.late() > 0);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());
         if (replica.format() > 1 && (zone == null || !zone.whole())) {
@@ -260,9 +260,9 @@ final class ReplyReader {
   /**
    * The zone is not that island's here: it has moved away, or the two disagree on whose it is.
    *
-   * @param hasAnswered whether it has answered us, if only in a late reply that is on its way
+   * @param answeredLate whether it has answered us in a late reply, which may be on its way
    */
-  private void disown(Origin origin, ReplySection section, boolean hasAnswered) {
+  private void disown(Origin origin, ReplySection section, boolean answeredLate) {
     leftovers.end(origin, section.apex());
     boolean denied = replica.format() < 3;
     for (Item item : section.items()) {
@@ -282,7 +282,8 @@ final class ReplyReader {
     // So may one that has kept a zone below, since a reply for its apex speaks of both. A section
     // with no records goes to any island that has asked, or has held the zone whole.
     if (denied
-        || (!hasAnswered
+        || (!answeredLate
+            && origin.backlog.answered() == 0
             && section.items().stream().anyMatch(item -> item.verdict() != null)
             && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
       replica

@@ -126,6 +126,21 @@ class BusyMoveTest {
     assertThat(mars.alarms()).isEmpty();
   }
 
+  @Test
+  void norDoesTheFirstAnswer() {
+    earth.addPartials();
+    luna.addPartials();
+    earth.add(FARM, 3);
+    sea.network.delayMs = 2000;
+    mars.replica.entry(() -> partials.want(HELD.get(1), Type.A, false));
+    sea.run(1000);
+
+    hear(sea.giving(FARM, "luna"));
+    sea.run(10_000);
+
+    assertThat(mars.alarms()).isEmpty();
+  }
+
   /** The requests take 20 s, and so do the late replies. */
   private void preloadFor(long ms) {
     sea.network.bulkDelayMs = 20_000;
