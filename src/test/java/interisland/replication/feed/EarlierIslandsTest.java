@@ -112,6 +112,17 @@ class EarlierIslandsTest {
   }
 
   @Test
+  void aZoneThatTheFirstListedDoesNotWaitForIt() {
+    Island io = sea.found("io", "*.earth.");
+    earth.add(OPEN, 3);
+    hideAndCutOffEarth();
+    move(SUFFIX, "io");
+    io.add(OPEN, 5);
+    sea.run(70_000);
+    assertThat(io.alarms()).noneMatch(alarm -> alarm.startsWith("hiding-unheard"));
+  }
+
+  @Test
   void anIslandJoinsWithTheSuffix() {
     hideAndCutOffEarth();
     requireVetted(join());
