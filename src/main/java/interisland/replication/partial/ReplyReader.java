@@ -260,7 +260,7 @@ final class ReplyReader {
   /**
    * The zone is not that island's here: it has moved away, or the two disagree on whose it is.
    *
-   * @param answeredLate whether it has answered us in a late reply, which may be on its way
+   * @param answeredLate whether it has written a late reply, which may still be on its way
    */
   private void disown(Origin origin, ReplySection section, boolean answeredLate) {
     leftovers.end(origin, section.apex());

@@ -127,15 +127,17 @@ class BusyMoveTest {
   }
 
   @Test
-  void norDoesTheFirstAnswer() {
+  void norDoesAFirstAnswerThatCrossesIt() {
     earth.addPartials();
     luna.addPartials();
-    earth.add(FARM, 3);
+    earth.add(FARM, HELD.size());
+    sea.run(10_000);
     sea.network.delayMs = 2000;
-    mars.replica.entry(() -> partials.want(HELD.get(1), Type.A, false));
-    sea.run(1000);
+    mars.replica.entry(() -> partials.want(HELD.getFirst(), Type.A, false));
+    sea.run(3500);
+    assertThat(mars.zone(FARM)).isNull();
 
-    hear(sea.giving(FARM, "luna"));
+    sea.replan(sea.giving(FARM, "luna"));
     sea.run(10_000);
 
     assertThat(mars.alarms()).isEmpty();
