@@ -11,3 +11,5 @@ Script: `first_answer_across_a_move_raises_foreign_zone`. Found by the independe
 **Test.** `BusyMoveTest.norDoesAFirstAnswerThatCrossesIt`, which fails without the fix. The script and both seeds pass.
 
 **Cost.** None.
+
+**An independent check of the fix reports:** "The script passes with one lookup and with a preload. A real disagreement about suffixes, met through a CNAME, still raised `foreign-zone`; three other disagreements raised none, with the fix or in the code from before these fixes."

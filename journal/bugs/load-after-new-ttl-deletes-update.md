@@ -11,3 +11,5 @@ Script: `load_after_new_ttl_deletes_update`. Found by the independent check of t
 **Test.** `UndoneUpdatesTest.anAddedRecordIsGuardedAfterALoadHasChangedItsTtl`.
 
 **Cost.** Such a load needs `--force`.
+
+**An independent check of the fix reports:** "The script passes. An old file was also refused after two changes of TTL, after an update had changed the set's TTL, and for a CNAME, while loads that only changed a TTL, and forced ones, went through."

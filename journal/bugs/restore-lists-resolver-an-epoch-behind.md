@@ -14,3 +14,5 @@ A new staleness bound listed the zone again under the same number in the right e
 **Cost.** None is known. An island that still runs 0.3 keeps the bug towards an origin that 0.3 restored.
 
 **An attempt that was replaced.** The origin could keep the wrong epoch when it lists the zone again. That left the false fork towards an origin that still runs 0.3.
+
+**An independent check of the fix reports:** "Both scripts pass, and outside names outlasted unsubscriptions, a move, a restart and a new bound after real restores by 0.3.0, with either island still at 0.3.0 where the fix applies, and with three gateways upgraded one by one. Four real rollbacks of a resolver's zone each raised `forked-history`, and `adopt` mended them."
