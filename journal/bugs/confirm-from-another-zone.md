@@ -13,3 +13,5 @@ Scripts: `confirm_below_new_delegation_is_denied`, `confirm_in_merged_zone_is_de
 **Cost.** Such a name is requested again each round trip until the denying zone has caught up, and its ticket may enter the inbox up to a round trip after that. For a stopped zone this lasts until an operator acts. One request is outstanding at a time.
 
 **A way not taken.** The origin could mark the delegating zone's verdict as an answer too, which needs no second request. That mends neither the merged zone nor an origin of 0.3.
+
+**An independent check of the fix reports:** "Both scripts pass; confirmations under nested zones, of DS sets, and through aliases, DNAME and overrides were all answered, and those in a merged or hidden zone waited for the backlog, at about 60 requests a name in 18 s (a stopped zone was not tried). Two old gaps remain: refused_confirm_is_denied and confirmed_ds_of_new_zone_is_denied."

@@ -13,3 +13,5 @@ Script: `new_miss_gets_answered_ticket`. Found by the independent check of the c
 **Cost.** Such a lookup takes a second fence round. If that still misses, it is refused, with 503 or EDE 14.
 
 **A way not taken.** A new ticket each time would put a second answer into the inbox of every host whose retry races with its first reply.
+
+**An independent check of the fix reports:** "The script passes, and in 4,800 racing DNS lookups on three gateways all 766 pending tickets reached their inboxes. In a half-upgraded island the fix refuses one kind of repeated confirmation every time: repeated_confirm_is_refused_in_upgrade."

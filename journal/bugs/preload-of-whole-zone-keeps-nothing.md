@@ -11,3 +11,5 @@ Script: `preload_of_whole_zone_keeps_nothing`. Found by the independent check of
 **Test.** `PreloadedNamesTest`.
 
 **Cost.** Each such name takes a row, and counts towards the limit of names until it is unused. A preload from before format 4 must be repeated.
+
+**An independent check of the fix reports:** "The script passes, and so did 60,000 names through a kill and an unsubscribe, and 20,000 through moves. The fix causes preloaded_names_cannot_be_dropped, and leaves preloaded_names_miss_after_split and preload_before_whole_copy_keeps_nothing."
