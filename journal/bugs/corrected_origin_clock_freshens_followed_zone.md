@@ -23,3 +23,5 @@ From format 4 the list states the same time as the seals. The first heartbeat af
 If the primary has been dead for longer than the clock was ahead, nothing lies in the future, and the age is too low by the clock's error.
 
 **An independent check of the fix reports:** "Both scripts of the record pass. After a clock three days fast was set right, dead sources read stale at the origin and at whole and partial replicas within 16 s, and fresh within 8 s of their return."
+
+**An independent check of the fix reports:** "With a clock set back an hour while the origin ran, a new whole copy of a zone with a dead primary read stale at once, where before the fix it read fresh for about 10 s. A zone with a live primary read stale at its replica for about 10 s, and then stayed fresh."

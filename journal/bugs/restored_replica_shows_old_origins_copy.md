@@ -25,3 +25,5 @@ The cost is that an island's first miss in a moving zone stays pending until it 
 **What is open.** An old origin that has not heard of the move has nothing to tell, and one at 0.3, or a hub at 0.3, does not tell it (`restored-before-an-untold-move`).
 
 **An independent check of the fix reports:** "Its script showed no older serial in 8 restores. I did not vary it."
+
+**An independent check of the fix reports:** "A restored partial replica showed no older serial in 4 restores, one of which gave 2,842 older answers before the fix, and first misses were answered after a finished or called-off move, also at a real 0.3 island. A first miss can make the old origin send four heartbeats a second until it removes the zone, which is new."

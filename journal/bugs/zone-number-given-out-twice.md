@@ -30,3 +30,5 @@ A zone that the origin truly removed just then is kept too, under `forked-histor
 **An independent check reports:** "ran two rollbacks that gave numbers out again, and a hide after the same order raised no false fork; the add-and-remove case itself was only read."
 
 **An independent check of the fix reports:** "After 19 zones came and went, hub and subscriber on main kept the forgotten zone under forked-history. Behind a 0.3 hub the subscriber dropped it with no alarm, even after 2."
+
+**An independent check of the fix reports:** "After a real rollback past 17 additions all 17 zones were kept, and a lag, restarts and a restore raised no false forked-history; I did not give numbers out again, so the bug itself was not shown. A zone that is removed just after such a rollback now stays served, and a hidden whole one is kept but not served."

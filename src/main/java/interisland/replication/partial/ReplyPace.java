@@ -68,7 +68,9 @@ final class ReplyPace {
     if (heartbeat) {
       long pause = HEARTBEAT_MS;
       for (Served served : subscriber.zones().values()) {
-        pause = Math.min(pause, served.staleAfterMs / BEATS_PER_BOUND);
+        if (served.wasSealed()) {
+          pause = Math.min(pause, served.staleAfterMs / BEATS_PER_BOUND);
+        }
       }
       nextHeartbeat = now + pause;
     }

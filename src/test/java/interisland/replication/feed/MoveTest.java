@@ -138,6 +138,17 @@ class MoveTest {
   }
 
   @Test
+  void itsOldOriginSendsItNoMoreHeartbeatsThanUsual() {
+    Move move = restoreVestaInAMove();
+    move.sea.network.sent.clear();
+    move.sea.run(600_000);
+
+    assertThat(move.sea.network.sent)
+        .filteredOn(message -> message.from().equals("earth") && message.to().equals("vesta"))
+        .hasSizeLessThanOrEqualTo(11);
+  }
+
+  @Test
   void itIsShownAgainIfTheMoveIsCalledOff() {
     Move move = restoreVestaInAMove();
     move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
