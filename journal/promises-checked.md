@@ -51,7 +51,8 @@ Most of those lay between versions, or in what a fix newly kept or waited for. T
 
 | check | on | result |
 |---|---|---|
-| 14 records of kills in turn during a drain, on seven cores of a busy machine | b977165 | no older serial; 9 missed the 50 ms (K89). Thirty were wanted |
+| 14 records of kills in turn during a drain, on seven cores of a busy machine | b977165 | no older serial; 9 missed the 50 ms (K89) |
+| 16 more such records, on seven cores that other work shared | e0791408 | no older serial; 6 missed the 50 ms (K89) |
 | a record of restores | 67d6cb7 | every rule held |
 | a record of orders, and one of all faults at once | 67d6cb7 | an inbox's entry was pending again in both (K30). In the first, the judge also took a forced load for a second application of an update |
 | the 116 given scripts of bugs that are mended, in this version or an earlier one | 67d6cb7 | 115 passed. `damaged_write_ahead_file_enters_checkpoints` was refused an HTTP connection just after a restart, and passed when it was run again on a later commit |
