@@ -64,7 +64,7 @@ public final class NameRoutes implements RouteGroup {
     return new Row(
         held.name().name(),
         held.name().apex(),
-        held.kind().name().toLowerCase(Locale.ROOT),
+        held.kind() == null ? "unknown" : held.kind().name().toLowerCase(Locale.ROOT),
         Instant.ofEpochSecond((island.state().clock().now() - ago) / 1000).toString());
   }
 

@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
 public record HeldNames(Replica replica, Name under, boolean onlyAbsent) {
   private static final int ROWS_AT_ONCE = 1000;
 
-  /** {@code usedAt} is in elapsed time, and up to a week early. */
-  public record Held(HeldName name, Verdict.Kind kind, long usedAt) {}
+  /**
+   * One name.
+   *
+   * @param kind null if its zone is gone
+   * @param usedAt in elapsed time, and up to a week early
+   */
+  public record Held(HeldName name, Verdict.@Nullable Kind kind, long usedAt) {}
 
   /** A page, which may be empty, and where the next starts, or null after the last. */
   public record Some(List<Held> names, @Nullable String next) {}
@@ -39,10 +44,16 @@ public record HeldNames(Replica replica, Name under, boolean onlyAbsent) {
     for (Page.Row row : page.rows()) {
       Holding holding = Holding.of(row);
       HeldName held = holding.held();
-      Zone zone = held.name().isWithin(under) ? zones.get(held.apex()) : null;
-      Verdict verdict = zone == null || zone.whole() ? null : zone.verdict(held.name());
-      if (verdict != null && (!onlyAbsent || verdict.kind() == Verdict.Kind.ABSENT)) {
-        names.add(new Held(held, verdict.kind(), holding.usedAt()));
+      if (!held.name().isWithin(under)) {
+        continue;
+      }
+      Zone zone = zones.get(held.apex());
+      Verdict verdict = zone == null ? null : zone.verdict(held.name());
+      Verdict.Kind kind = verdict == null ? null : verdict.kind();
+      // Before format 4, a drop cannot remove the row of a zone that is whole or gone.
+      boolean listed = (zone == null || zone.whole()) ? replica.format() > 3 : kind != null;
+      if (listed && (!onlyAbsent || kind == Verdict.Kind.ABSENT)) {
+        names.add(new Held(held, kind, holding.usedAt()));
       }
     }
     if (next != null) {

@@ -6,10 +6,14 @@ import interisland.dns.Name;
 import interisland.external.resolver.Outside;
 import interisland.external.resolver.OutsideCommand;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.partial.HeldNames;
+import interisland.replication.partial.PartialCommand;
+import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
@@ -23,8 +27,8 @@ class PreloadedNamesTest {
   private final Island mars = sea.found("mars");
   private final Partials partials = mars.addPartials();
 
-  @Test
-  void theyStayAsItTurnsPartialAndAreThenFollowed() {
+  @BeforeEach
+  void preload() {
     var _ = earth.addPartials();
     mars.replica.state.add(
         new Outside(
@@ -39,7 +43,10 @@ class PreloadedNamesTest {
       mars.order(new OutsideCommand.Preload(List.of(HOST, ABSENT, Name.of("host1.mars."))));
     }
     assertThat(partials.names()).isEqualTo(2);
+  }
 
+  @Test
+  void theyStayAsItTurnsPartialAndAreThenFollowed() {
     sea.network.open = (_, _) -> false;
     mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
     sea.run(70_000);
@@ -53,6 +60,47 @@ class PreloadedNamesTest {
     assertThat(sea.scheduler.runUntil(() -> status(HOST) != Status.OK, 130_000)).isFalse();
     assertThat(mars.zone("earth.").soa()).isEqualTo(earth.zone("earth.").soa());
     assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void theyAreListedAndDroppedWhileItIsWhole() {
+    assertThat(held(true)).containsExactly(ABSENT);
+    dropBoth();
+    assertThat(mars.zone("earth.").whole()).isTrue();
+    assertThat(status(HOST)).isEqualTo(Status.OK);
+
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+    sea.run(70_000);
+    assertThat(status(HOST)).isEqualTo(Status.MISS);
+    assertThat(partials.names()).isZero();
+  }
+
+  @Test
+  void theyAreListedAndDroppedOnceItIsGone() {
+    earth.remove(Name.of("earth."));
+    sea.run(70_000);
+    assertThat(mars.zones().get(Name.of("earth."))).isNull();
+    assertThat(held(true)).isEmpty();
+    dropBoth();
+  }
+
+  private void dropBoth() {
+    assertThat(held(false)).containsExactlyInAnyOrder(HOST, ABSENT);
+    mars.order(new PartialCommand.Drop(rows(false)));
+    sea.run(70_000);
+    assertThat(held(false)).isEmpty();
+    assertThat(partials.names()).isZero();
+    assertThat(mars.alarms()).isEmpty();
+    assertThat(earth.alarms()).isEmpty();
+  }
+
+  private List<Name> held(boolean onlyAbsent) {
+    return rows(onlyAbsent).stream().map(HeldName::name).toList();
+  }
+
+  private List<HeldName> rows(boolean onlyAbsent) {
+    var some = new HeldNames(mars.replica.state, Name.ROOT, onlyAbsent).read(null);
+    return some.names().stream().map(HeldNames.Held::name).toList();
   }
 
   private Status status(Name name) {
