@@ -6,7 +6,7 @@ Script: `new_miss_gets_answered_ticket`. Found by the independent check of the c
 
 **Cause.** If the name came between the lookup and the log entry, `Tickets.issue` gave the requester's last ticket though it was answered, and the caller reported it as pending.
 
-**Fix.** The result says that the ticket is spent, and HTTP and DNS then look the name up again and give the answer. Only the proposing gateway reads that result, so the state and the formats are unchanged.
+**Fix.** [From format 4](repeated-confirm-is-refused-in-upgrade.md), the result says that the ticket is spent, and HTTP and DNS then look the name up again and give the answer. Only the proposing gateway reads that result, so the state and the formats are unchanged.
 
 **Tests.** `ApiServerTest.aMissThatItsNameOvertakesIsNotGivenAnEarlierTicket` and `DnsServerTest.aMissWhoseTicketIsSpentIsLookedUpAgain`.
 

@@ -76,7 +76,7 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    * It has a ticket.
    *
    * @param fetch null if the ticket is answered already
-   * @param spent whether it was answered before this command
+   * @param spent whether it was answered before this command; always false before format 4
    */
   record Granted(String id, Partials.@Nullable Fetch fetch, boolean spent) implements Issued {}
 

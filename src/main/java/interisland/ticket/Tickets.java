@@ -377,10 +377,12 @@ public final class Tickets implements StateModule<TicketCommand> {
       return new TicketCommand.Granted(book.ids.id(added.ticket), added.fetch, false);
     }
     boolean confirming = answer.status() != Answer.Status.MISS;
+    // Before format 4, a client's lookup may always miss where a command's does not.
+    boolean spent = ticket.answered() && replica.format() > 3;
     return new TicketCommand.Granted(
         book.ids.id(ticket),
         missed ? partials.want(answer.last(), question.type(), confirming) : null,
-        ticket.answered());
+        spent);
   }
 
   private record Added(Ticket ticket, Partials.@Nullable Fetch fetch) {}
