@@ -19,3 +19,5 @@ An island that missed moves waits for every island that is named, under `hiding-
 Each island stores a few names for every suffix that has moved.
 
 **Still open.** See [the bug that this came from](hidden_zone_leaks_after_two_moves.md).
+
+**An independent check of the fix reports:** "Its script passes, also with three gateways and a restart of the first island, and nothing leaked with a restart or restore during the question, or a dead, removed or 0.3 island in between. The fix hides a published zone if a later island missed its turn, and holds new zones for two round trips at a first move and for good over a one-way link (three finds, new); the answer to an earlier question still frees a hidden zone (a find, old)."

@@ -11,3 +11,5 @@ Found by the independent check of the fixes to moves. It has no script.
 **Test.** `EarlierLifeTest.itStillMissesWhenItsSuffixReturnsUntilItIsAddedAgain`, which fails without the fix.
 
 **Cost.** None.
+
+**An independent check of the fix reports:** "A DNS update to a restored zone was refused as moved while its suffix was away, and as "moved away before this island was restored" once it was back. The message for an island that was formed again was only read."

@@ -27,3 +27,5 @@ The island cannot tell that from a suffix with no zone, and waiting there blanks
 `MovingZoneTest.aZoneThatItsOldOriginAddedInABlackoutIsNotDeniedByTheZoneAbove` shows it.
 
 **A way not taken.** Awaiting every new suffix for ten minutes is simpler, but most blackouts are longer.
+
+**An independent check of the fix reports:** "The script passes, and no ticket was lost or left waiting after a join under a cut-off root, a second move, a move back, an old origin on 0.3 or the kill of each of three gateways; after a restore in the wait none was wrongly refused. Names are still refused if the old origin adds the zone after a heartbeat but before it hears of the move, or if the new owner takes the root too."

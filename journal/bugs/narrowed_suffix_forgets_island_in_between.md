@@ -9,3 +9,5 @@ Script: `narrowed_suffix_forgets_island_in_between`. Found by the independent ch
 **Fix.** [`Trails`](heir_that_never_heard_breaks_the_chain.md) keeps the islands for each part, and forgets them only for the part that returns. The cost is given there.
 
 **Test.** `EarlierIslandsTest.aPartMovesOnAsTheRestComesBack` fails without it.
+
+**An independent check of the fix reports:** "Its script passes. Other ways to split a suffix were only read."

@@ -17,3 +17,5 @@ The runbook, the restore and the alarm now say so, and the refusal no longer adv
 **Test.** `UndoneUpdatesTest.newSignaturesAloneNeedNoHistory`. Without the fix the load is refused.
 
 **Cost.** The first load after a restore still needs an operator if the signer has changed a record, a key, a ZONEMD digest or the NSEC3 chain.
+
+**An independent check of the fix reports:** "The script passes, and after a restore a re-signed older file, an added record, another TTL, an older or equal serial and an unsigned file were each refused. But once the renewal is taken, so is the re-signed older file, which deletes an update from before the backup without --force."
