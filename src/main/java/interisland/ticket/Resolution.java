@@ -142,7 +142,7 @@ final class Resolution {
     if (question.isMissedBy(answer, replica.island())) {
       boolean missing = answer.status() == Answer.Status.MISS;
       Arrival arrival = answer.last().equals(wake.name) ? wake.arrival : Arrival.OTHER;
-      if (missing && arrival == Arrival.NO_ZONE) {
+      if (arrival == Arrival.NO_ZONE && (missing || replica.format() > 3)) {
         // A name that was dropped may have been wanted again since, and then has a wake to come.
         return replica.format() > 3 && partials.isBeingResolved(answer.last(), question.type())
             ? new Fate(answer.last(), false)

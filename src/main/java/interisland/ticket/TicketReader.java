@@ -28,7 +28,7 @@ public final class TicketReader {
    * A ticket, as its holder sees it.
    *
    * @param seq its place in its inbox; 0 while it is pending, or {@link #UNNUMBERED}
-   * @param homeless its origin has no zone for a name of its chain
+   * @param homeless its origin has refused a name of its chain, and so confirmed no denial
    */
   public record Slip(String id, Question question, long seq, boolean homeless) {
     /** It is answered, in an inbox whose numbers are up to its first reader. */

@@ -32,17 +32,20 @@ final class AnswerJson {
     return expected.linkSilent() ? body.put("link_silent", true) : body;
   }
 
-  /** A miss here is one that its origin has said it will never fill. */
+  /** The origin has refused to send the last name, or to confirm that it is absent. */
+  static ObjectNode unfetchable(ObjectNode body, Answer answer) {
+    return refused(body, answer.last() + " cannot be fetched from its origin");
+  }
+
+  private static ObjectNode refused(ObjectNode body, String error) {
+    return body.put("status", "refused").put("error", error);
+  }
+
+  /** For any answer but a miss. */
   static ObjectNode fill(ObjectNode body, Answer answer) {
     Answer.Status status = answer.status();
-    if (status == Answer.Status.REFUSED || status == Answer.Status.MISS) {
-      return body.put("status", "refused")
-          .put(
-              "error",
-              answer.last()
-                  + (status == Answer.Status.MISS
-                      ? " cannot be fetched from its origin"
-                      : " is in no island's zone"));
+    if (status == Answer.Status.REFUSED) {
+      return refused(body, answer.last() + " is in no island's zone");
     }
     return records(body.put("status", status.name().toLowerCase(Locale.ROOT)), answer);
   }

@@ -169,13 +169,17 @@ public final class LookupRoutes implements RouteGroup {
       return null;
     }
     Answer answer = answer(call, zones, question);
-    if (answer.status() != Answer.Status.MISS || slip.homeless()) {
+    if (slip.homeless() && question.isMissedBy(answer, replica.island())) {
+      AnswerJson.unfetchable(body, answer);
+      return null;
+    }
+    if (answer.status() != Answer.Status.MISS) {
       AnswerJson.fill(body, answer);
       return null;
     }
     Expectation expected = Call.await(counter.expectedAt(slip));
     if (counter.isRefused(slip, answer)) {
-      AnswerJson.fill(body, answer);
+      AnswerJson.unfetchable(body, answer);
       return null;
     }
     AnswerJson.incomplete(body, answer, expected);

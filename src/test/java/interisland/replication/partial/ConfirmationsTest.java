@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A reply from one zone does not confirm the denial that an old copy of another gives. */
+/** Neither a refusal nor a reply from another zone confirms the denial that an old copy gives. */
 class ConfirmationsTest {
   private static final String NAME = "www.child.earth.";
   private static final String ADDRESS = NAME + " 30 IN A 192.0.2.80";
@@ -60,6 +60,31 @@ class ConfirmationsTest {
     world.settle();
     assertThat(mars.isAnswered(ticket)).isTrue();
     assertThat(mars.partials.requestsSent()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aRefusalIsPassedOnFromFormat4(int format) {
+    mars.replica.useFormat(format);
+    earth.create("child.earth.");
+    mars.copy(earth, "child.earth.");
+    String data = "61".repeat(50_000);
+    for (int type = 65280; type < 65292; type++) {
+      earth.edit("child.earth.", "+%s 30 IN TYPE%d \\# 50000 %s".formatted(NAME, type, data));
+    }
+    String ticket = mars.ask(host(1), NAME, true);
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.slip(ticket).homeless()).isEqualTo(format == 4);
+    assertThat(mars.partials.requestsSent()).isOne();
+
+    earth.create("child.earth.");
+    mars.copy(earth, "child.earth.");
+    String next = mars.ask(host(1), NAME, true);
+    world.settle();
+    assertThat(next).isNotEqualTo(ticket);
+    assertThat(mars.isAnswered(next)).isTrue();
+    assertThat(mars.slip(next).homeless()).isFalse();
   }
 
   private void merge(boolean parentIsWhole) {

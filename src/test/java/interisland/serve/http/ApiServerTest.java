@@ -104,6 +104,21 @@ class ApiServerTest {
   }
 
   @Test
+  void aRefusedConfirmationShowsNoDenial() {
+    island.install("earth", Island.build("earth.", 7));
+    String id = get("/v1/lookup?name=www.earth&confirm=true").field("/ticket");
+    String ticket = "/v1/tickets/" + id;
+    assertThat(get(ticket).code).isEqualTo(202);
+
+    island.refuse("www.earth.");
+    assertThat(get("/v1/inbox?wait_s=60").field("/answers/0/status")).isEqualTo("refused");
+    assertThat(get(ticket).field("/status")).isEqualTo("refused");
+
+    island.install("earth", Island.build("earth.", 8, "www.earth. 60 IN A 192.0.2.3"));
+    assertThat(get(ticket).field("/status")).isEqualTo("ok");
+  }
+
+  @Test
   void aMissGetsATicketThatReachesItsInbox() {
     Reply miss = send(request("/v1/lookup?name=www.earth").header("Requester", "s3cret")).join();
     String ticket = "/v1/tickets/" + miss.field("/ticket");

@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
@@ -38,6 +39,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +68,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   final Queue<View> earlier = new ConcurrentLinkedQueue<>();
 
   private final ThreadLoop loop = new ThreadLoop("state");
+  private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
   private final IslandState state;
   private final StoredLedger ledger;
   private final RocksDisk disk;
@@ -117,6 +120,18 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
     entry(
             () -> {
               ledger.create(zone, info, 1);
+              return true;
+            })
+        .join();
+  }
+
+  /** Takes a reply from Earth, in format 1, that has no sections and refuses this name. */
+  void refuse(String name) {
+    ByteWriter reply = new ByteWriter().u8(1).varint(1).varint(new SystemClock().now()).u8(0);
+    byte[] message = reply.varint(0).varint(1).sized(Name.of(name).wire()).toBytes();
+    entry(
+            () -> {
+              Objects.requireNonNull(readers.get(Channel.REPLY)).read("earth", message);
               return true;
             })
         .join();
@@ -182,7 +197,9 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   }
 
   @Override
-  public void listen(Channel channel, Reader reader) {}
+  public void listen(Channel channel, Reader reader) {
+    readers.put(channel, reader);
+  }
 
   @Override
   public void send(String to, Channel channel, byte[] message) {
