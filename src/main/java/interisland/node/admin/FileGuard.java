@@ -70,12 +70,17 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
     undone.requireNone(kept && from <= loaded.orElse(-1), Serials.of(requireNonNull(file.soa())));
   }
 
-  void noteLoad(Zone before, boolean changed) {
+  void noteLoad(Zone before, boolean changed, boolean forced) {
     long sequence = before.head().sequence();
     note(
         before,
         changed ? sequence + 1 : sequence,
-        changed ? OwnZoneCommand.Filing.LOADED : OwnZoneCommand.Filing.MATCHED);
+        changed ? OwnZoneCommand.Filing.LOADED : OwnZoneCommand.Filing.MATCHED,
+        forced);
+  }
+
+  void noteExport(Zone zone) {
+    note(zone, zone.head().sequence(), OwnZoneCommand.Filing.EXPORTED, false);
   }
 
   /** Refuses to remove a zone that has moved, unless a file has its last update. */
@@ -127,11 +132,12 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
    * Notes that a file has the zone at this sequence. The load or the export stands if that fails,
    * and a later order may then need {@code --force}.
    */
-  void note(Zone zone, long sequence, OwnZoneCommand.Filing how) {
+  private void note(Zone zone, long sequence, OwnZoneCommand.Filing how, boolean forced) {
     if (notes(zone)) {
       try {
         var _ =
-            orders.give(new OwnZoneCommand.Filed(zone.apex(), zone.head().epoch(), sequence, how));
+            orders.give(
+                new OwnZoneCommand.Filed(zone.apex(), zone.head().epoch(), sequence, how, forced));
       } catch (Refusal refusal) {
         LOG.warn("could not note that a file has {}: {}", zone.apex(), refusal.getMessage());
       }

@@ -230,7 +230,7 @@ public final class ZoneRoutes implements RouteGroup {
         throw refusal;
       }
       if (!dryRun) {
-        guard.noteLoad(held, delta.isPresent());
+        guard.noteLoad(held, delta.isPresent(), force);
       }
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
@@ -288,7 +288,7 @@ public final class ZoneRoutes implements RouteGroup {
     }
     out.flush();
     if (!confirms) {
-      guard.note(zone, zone.head().sequence(), Filing.EXPORTED);
+      guard.noteExport(zone);
     }
   }
 
@@ -300,7 +300,7 @@ public final class ZoneRoutes implements RouteGroup {
     }
     long epoch = Long.parseLong(receipt.group(1));
     long sequence = Long.parseLong(receipt.group(2));
-    var _ = orders.give(new OwnZoneCommand.Filed(apex, epoch, sequence, Filing.EXPORTED));
+    var _ = orders.give(new OwnZoneCommand.Filed(apex, epoch, sequence, Filing.EXPORTED, false));
     call.json(200, Map.of("zone", apex));
   }
 

@@ -53,7 +53,10 @@ public final class FiledVersions {
     this.replica = replica;
   }
 
-  /** The sequence at which the zone was added or last loaded. Empty if a restore came after. */
+  /**
+   * The sequence at which the zone was added or last loaded. Empty from a restore until a load is
+   * forced.
+   */
   public OptionalLong loaded(Zone zone) {
     long loaded = row(zone).loaded;
     return loaded == NONE ? OptionalLong.empty() : OptionalLong.of(loaded);
@@ -88,13 +91,16 @@ public final class FiledVersions {
       Row row = row(zone);
       long at = filed.sequence();
       Loads loads = Objects.requireNonNullElse(row.loads, new Loads(at, List.of()));
-      long loaded = Math.max(row.loaded, at);
+      // No load can be compared with the updates that a restore folded into the first version, so
+      // only the operator can say that a file replaces them. Any other file counts as an export.
+      long loaded = row.loaded == NONE && !filed.forced() ? NONE : Math.max(row.loaded, at);
+      long exported = Math.max(row.exported, at);
       put(
           zone.apex(),
           switch (filed.how()) {
-            case LOADED -> new Row(row.epoch, loaded, row.exported, loads.with(at));
-            case MATCHED -> new Row(row.epoch, loaded, row.exported, loads);
-            case EXPORTED -> new Row(row.epoch, row.loaded, Math.max(row.exported, at), row.loads);
+            case LOADED -> new Row(row.epoch, loaded, exported, loads.with(at));
+            case MATCHED -> new Row(row.epoch, loaded, exported, loads);
+            case EXPORTED -> new Row(row.epoch, row.loaded, exported, row.loads);
           });
     }
   }

@@ -41,8 +41,13 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
 
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
 
-  /** In format 4: this version of the zone is in a file that the operator has. */
-  record Filed(Name apex, long epoch, long sequence, Filing how) implements OwnZoneCommand {}
+  /**
+   * In format 4: this version of the zone is in a file that the operator has.
+   *
+   * @param forced whether the file was loaded with {@code --force}
+   */
+  record Filed(Name apex, long epoch, long sequence, Filing how, boolean forced)
+      implements OwnZoneCommand {}
 
   /** Whether the version came from its file, was equal to it already, or went to it. */
   enum Filing {

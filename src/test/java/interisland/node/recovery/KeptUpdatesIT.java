@@ -67,7 +67,12 @@ class KeptUpdatesIT {
       String export = lab.command("zone", "export", "farm.earth.").ok();
       Path edited = Files.writeString(drill.file("edited"), export + "a.farm.earth. 60 TXT a\n");
       lab.command("zone", "load", edited).ok();
+      assertThat(lab.command("zone", "load", farm(drill, 2_000_000_000, BARN)).err())
+          .contains("no longer goes back to its last load");
       assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
+
+      lab.command("zone", "load", farm(drill, 2_000_000_000, BARN), "--force").ok();
+      lab.command("zone", "load", farm(drill, 2_000_000_001)).ok();
     }
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.federation.Federation;
+import interisland.origin.zones.OwnZoneCommand.Filed;
+import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
@@ -12,18 +14,48 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FiledVersionsTest {
+  private final ZoneTables tables = new ZoneTables();
+  private final LocalReplica replica = new LocalReplica("earth", tables, new Scheduler(), () -> 5);
+  private final Ledger ledger = new StoredLedger(replica.state.store(), tables);
+  private final Federation nobody = new Federation(List.of(), List.of());
+  private final OwnZones own =
+      new OwnZones(replica.state, ledger, () -> nobody, _ -> {}, _ -> false);
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aZoneThatWasRestoredBeforeFormat4IsInNoFile(boolean restored) {
-    ZoneTables tables = new ZoneTables();
-    LocalReplica replica = new LocalReplica("earth", tables, new Scheduler(), () -> 5);
-    Ledger ledger = new StoredLedger(replica.state.store(), tables);
-    Federation nobody = new Federation(List.of(), List.of());
-    OwnZones own = new OwnZones(replica.state, ledger, () -> nobody, _ -> {}, _ -> false);
+    Zone zone = upgraded(restored);
+    assertThat(own.filed().loaded(zone).isEmpty()).isEqualTo(restored);
+    assertThat(own.filed().isInAFile(zone)).isEqualTo(!restored);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOADED", "MATCHED"})
+  void afterARestoreOnlyAForcedLoadCountsAsTheLast(Filing how) {
+    Zone zone = upgraded(true);
+
+    note(zone, how, false);
+    assertThat(own.filed().loaded(zone)).isEmpty();
+    assertThat(own.filed().isInAFile(zone)).isTrue();
+
+    note(zone, how, true);
+    assertThat(own.filed().loaded(zone)).hasValue(0);
+    note(zone, how, false);
+    assertThat(own.filed().loaded(zone)).hasValue(0);
+  }
+
+  private void note(Zone zone, Filing how, boolean forced) {
+    Filed filed = new Filed(zone.apex(), zone.head().epoch(), 0, how, forced);
+    replica.entry(() -> own.filed().note(zone, filed));
+  }
+
+  private Zone upgraded(boolean restored) {
     replica.state.add(own);
     replica.useFormat(3);
     Zone built =
@@ -36,8 +68,6 @@ class FiledVersionsTest {
 
     replica.upgrade();
 
-    Zone zone = tables.snapshot().get(built.apex());
-    assertThat(own.filed().loaded(zone).isEmpty()).isEqualTo(restored);
-    assertThat(own.filed().isInAFile(zone)).isEqualTo(!restored);
+    return Objects.requireNonNull(tables.snapshot().get(built.apex()));
   }
 }
