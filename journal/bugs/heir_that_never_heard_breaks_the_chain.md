@@ -14,8 +14,8 @@ Now Earth sends its hidden zones and a `ceded` with no suffix, on which Io asks 
 
 **Test.** In `EarlierIslandsTest`: `theSecondNeverHearsThatItHadTheSuffix`, `onlyTheSecondMissesTheFirstMove` and `whatTheFirstSaidAtAnEarlierMoveComesLate`. Each fails without the fix.
 
-**Cost.** A zone that is not in the old island's list waits a round trip after the move, where one way could do before.
-An island that missed moves waits for every island that is named, under `hiding-unheard`, and carries out their orders to hide even if a later island had published the zone.
+**Cost.** A zone that is not in the old island's list waits a round trip after the move, where one way could do before. It waits [two at a first move](first_move_waits_two_round_trips.md), and [until `publish` if the old island cannot receive](move_over_one_way_link_waits_for_good.md).
+An island that missed moves waits for every island that is named, under `hiding-unheard`, and carries out their orders to hide even if a later island had published the zone. So does [one that asks such an island](missed_turn_hides_published_zone.md).
 Each island stores a few names for every suffix that has moved.
 
 **Still open.** See [the bug that this came from](hidden_zone_leaks_after_two_moves.md).

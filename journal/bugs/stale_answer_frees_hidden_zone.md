@@ -1,0 +1,9 @@
+# The answer to an earlier question ends the wait, and a hidden zone gets out
+
+Script: `stale_answer_frees_hidden_zone`. Found by the independent check of [the fix to heirs](heir_that_never_heard_breaks_the_chain.md). It is older than that fix.
+
+**How it showed.** Within one round trip a suffix goes from Earth to Io, back, and to Io again. Earth hides a zone in between, and Io adds it from a file of its own. Mars served its records for about 1,000 s at a light time of 600 s. It breaks G13 and O4.
+
+**Cause.** `Vetting.answered` matched an answer by its suffix alone, so the answer on the first move passed for one on the third.
+
+**Still open.** The answer could repeat a mark from the question.
