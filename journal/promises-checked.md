@@ -146,6 +146,21 @@ At full size, for 0.3.0 and 565bfe43 in turn, all six runs passed with all 20,42
 | catching up, s | 67.8, 67.7, 67.8 | 67.6, 67.6, 67.7 |
 | peak memory, MiB | 494, 492, 497 | 499, 497, 500 |
 
+The same ran for 0.3.0 and f1bc1dc9, which has all but the last few small fixes. Again all six runs passed, with all 20,421 tickets right. The first run of f1bc1dc9 waited longest for its host's processors.
+
+| | 0.3.0 | f1bc1dc9 |
+|---|---|---|
+| the survivors' p99, ms | 7.4, 6.8, 6.9 | 7.7, 7.0, 7.2 |
+| their misses' p99, ms | 23.0, 22.0, 23.0 | 30.2, 25.6, 24.1 |
+| catching up, s | 67.6, 67.6, 67.6 | 67.6, 67.6, 67.6 |
+| peak memory, MiB | 486, 487, 485 | 493, 498, 496 |
+| a survivor's CPU, % | 49, 43, 47 | 53, 48, 46 |
+| Java's time for a lookup, µs | 4.5, 3.8, 4.2 | 5.3, 4.4, 4.0 |
+| a miss, µs | 540, 545, 560 | 785, 620, 580 |
+| Earth's link, MB | 17.14 in each | 17.14 in each |
+
+So the fixes cost about 10 MiB of memory and a tenth of a miss's time. The other differences are within the spread of the runs.
+
 ## Fresh seeds
 
 At 00babdba, 4,988 of the 5,000 seeds from 600000 passed, and all ended.
