@@ -1,0 +1,17 @@
+# An unheard zone is still refused if its new owner also has the root
+
+Found by the independent check of the fixes to moves and loads. The fix of `move_of_unheard_zone_refuses_tickets` left it open: it shows before that fix too. Version 0.3.0 was not tried.
+
+**Promise.** T8 and O4.
+
+**How it showed.** Earth had `.`, and added the zone `lab.` in a blackout. Mars took `.` and `lab.` in one order. A pending ticket for `www.lab.` was answered `refused`. If Mars takes only `lab.`, it stays pending.
+
+**Harm.** Small, as the case is rare: a wrong refusal that ends tickets. It is not `unheard-zone-under-a-zone`, since Mars has no zone above.
+
+**Cause.** `Successions.isBare` (Successions.java:243) does not wait if the new owner has the suffix above. Under a catch-all the suffix is not inner (`isInner`), so no zone above could answer, and waiting would blank nothing.
+
+**Repeats.** 2 of 2 by the script, and once with three islands and other suffixes. The control passes.
+
+**Open**, with its script, `move_with_the_root_refuses_unheard_zone`.
+
+**An attempt.** `isBare` also held if only catch-alls were above the suffix. The script passed, and so did `MoveTest`. It was not kept, since its own test was not finished and the simulation was not run. That test's helper must keep Earth's authority when it sets its suffixes.
