@@ -6,4 +6,8 @@ Script: `stale_answer_frees_hidden_zone`. Found by the independent check of [the
 
 **Cause.** `Vetting.answered` matched an answer by its suffix alone, so the answer on the first move passed for one on the third.
 
-**Still open.** The answer could repeat a mark from the question.
+**Fix.** The question states when the wait began, and the answer repeats that. An answer to an earlier question ends no wait.
+
+**Test.** `EarlierIslandsTest.theAnswerToAnEarlierQuestionComesLate`.
+
+**Cost.** A few bytes in two messages of format 4. An answer that is ignored can add a round trip to the wait.

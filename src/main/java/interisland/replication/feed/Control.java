@@ -121,16 +121,21 @@ record Control(String origin, long session, Body body, Evidence evidence) {
   /** From a zone's old origin to its new one, in no session: these zones were hidden. */
   record Hidden(List<ZonePattern> apexes) implements Body {}
 
-  /** To the old island of these suffixes, in no session: asks which zones it hid under them. */
-  record Gained(List<ZonePattern> suffixes) implements Body {}
+  /**
+   * To the old island of these suffixes, in no session: asks which zones it hid under them.
+   *
+   * @param since when the asker began to wait, by its own clock
+   */
+  record Gained(List<ZonePattern> suffixes, long since) implements Body {}
 
   /**
    * From their old island, in no session: it has named every zone that it hid under them.
    *
    * @param suffixes none if it has just heard of a move, and is to be asked again
    * @param unheard the other islands that had them, and whose word it lacks
+   * @param since that of the question, or the latest if it answers several
    */
-  record Ceded(List<ZonePattern> suffixes, List<Former> unheard) implements Body {}
+  record Ceded(List<ZonePattern> suffixes, List<Former> unheard, long since) implements Body {}
 
   /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
   record Forgotten(List<ZonePattern> apexes) implements Body {}
@@ -248,11 +253,15 @@ record Control(String origin, long session, Body body, Evidence evidence) {
       case Recall recall -> table.u8(RECALL).varint(recall.epoch());
       case Recalled recalled -> table.u8(RECALLED).varint(recalled.epoch());
       case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
-      case Gained gained -> write(table.u8(GAINED), gained.suffixes());
+      case Gained gained -> {
+        write(table.u8(GAINED), gained.suffixes());
+        table.varint(gained.since());
+      }
       case Ceded ceded -> {
         write(table.u8(CEDED), ceded.suffixes());
         table.varint(ceded.unheard().size());
         ceded.unheard().forEach(each -> table.sized(each.suffix().wire()).text(each.island()));
+        table.varint(ceded.since());
       }
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
@@ -315,12 +324,13 @@ record Control(String origin, long session, Body body, Evidence evidence) {
       case RECALL -> new Recall(in.varint());
       case RECALLED -> new Recalled(in.varint());
       case HIDDEN -> new Hidden(patterns(in));
-      case GAINED -> new Gained(patterns(in));
+      case GAINED -> new Gained(patterns(in), in.varint());
       case CEDED ->
           new Ceded(
               patterns(in),
               Packing.list(
-                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())));
+                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())),
+              in.varint());
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, ToldSerial> serials = new TreeMap<>();

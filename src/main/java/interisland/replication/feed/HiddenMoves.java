@@ -47,6 +47,10 @@ record HiddenMoves(Context context, Registry registry) {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, NavigableSet<Name>> ceded = new TreeMap<>();
 
+    /** By their new origin, the time that its answer must repeat from its questions. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<String, Long> waitingSince = new TreeMap<>();
+
     /** The old origins of whose answer under way a name could not be taken. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<String> misheard = new TreeSet<>();
@@ -128,11 +132,12 @@ record HiddenMoves(Context context, Registry registry) {
   }
 
   /** Tells an island again what we hid under those of these suffixes that are its own here. */
-  void asked(String island, List<ZonePattern> suffixes) {
-    for (ZonePattern pattern : suffixes) {
+  void asked(String island, Control.Gained question) {
+    for (ZonePattern pattern : question.suffixes()) {
       Name suffix = pattern.name();
       if (island.equals(registry.topology().owner(suffix))) {
         owed(island).add(suffix);
+        state().waitingSince.merge(island, question.since(), Math::max);
         Stream.concat(registry.moves.ceded.stream(), absent())
             .filter(apex -> apex.isWithin(suffix) && registry.isHidden(apex))
             .filter(apex -> island.equals(registry.topology().owner(apex)))
@@ -241,6 +246,7 @@ record HiddenMoves(Context context, Registry registry) {
             .forEach(some -> send(heir, ceded(heir, some)));
       }
     }
+    state().waitingSince.remove(heir);
     return true;
   }
 
@@ -251,7 +257,8 @@ record HiddenMoves(Context context, Registry registry) {
             .flatMap(
                 each -> Stream.concat(registry.vetting.unheard(each, heir), between(each, heir)))
             .distinct()
-            .toList());
+            .toList(),
+        state().waitingSince.getOrDefault(heir, 0L));
   }
 
   private Stream<Control.Former> between(Name suffix, String owner) {

@@ -187,7 +187,7 @@ final class Sessions implements Transport.Reader {
       case Control.Recall recall -> hiding.testify(from, recall);
       case Control.Recalled answer -> hiding.testified(from, answer);
       case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
-      case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained.suffixes());
+      case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained);
       case Control.Ceded ceded -> hiding.ceded(from, ceded);
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());

@@ -29,15 +29,17 @@ record Vetting(Context context, Registry registry) {
    * island must be told whom to ask.
    *
    * @param apart the suffixes within it, which it does not stand for
+   * @param since when it arose. An answer to an earlier question may rest on an earlier move.
    * @param heardAt the time of that island's list when the held zones were last compared with it
    */
-  record Doubt(Name suffix, List<Name> apart, String island, long askedAt, long heardAt) {
+  record Doubt(
+      Name suffix, List<Name> apart, String island, long since, long askedAt, long heardAt) {
     boolean covers(Name apex) {
       return apex.isWithin(suffix) && apart.stream().noneMatch(apex::isWithin);
     }
 
     Doubt unasked() {
-      return new Doubt(suffix, apart, island, NEVER, NEVER);
+      return new Doubt(suffix, apart, island, since, NEVER, NEVER);
     }
   }
 
@@ -88,7 +90,7 @@ record Vetting(Context context, Registry registry) {
     List<Name> apart =
         others.stream().filter(each -> each.isWithin(suffix) && !each.equals(suffix)).toList();
     doubts().removeIf(doubt -> doubt.suffix.equals(suffix) && doubt.island.equals(island));
-    doubts().add(new Doubt(suffix, apart, island, NEVER, NEVER));
+    doubts().add(new Doubt(suffix, apart, island, context.replica().time(), NEVER, NEVER));
   }
 
   /** A suffix may change hands apart from the one above, so it needs an answer of its own. */
@@ -97,7 +99,9 @@ record Vetting(Context context, Registry registry) {
       if (wide.covers(suffix) && !wide.suffix.equals(suffix)) {
         List<Name> apart = Stream.concat(wide.apart.stream(), Stream.of(suffix)).toList();
         doubts().remove(wide);
-        doubts().add(new Doubt(wide.suffix, apart, wide.island, wide.askedAt, wide.heardAt));
+        doubts()
+            .add(
+                new Doubt(wide.suffix, apart, wide.island, wide.since, wide.askedAt, wide.heardAt));
         doubt(suffix, wide.apart, wide.island);
       }
     }
@@ -164,7 +168,7 @@ record Vetting(Context context, Registry registry) {
   List<Name> answered(String island, Control.Ceded answer) {
     List<Doubt> answered =
         doubts().stream()
-            .filter(doubt -> doubt.island.equals(island))
+            .filter(doubt -> doubt.island.equals(island) && answer.since() >= doubt.since)
             .filter(doubt -> answer.suffixes().contains(new ZonePattern(doubt.suffix)))
             .toList();
     for (Doubt doubt : answered) {
@@ -217,13 +221,14 @@ record Vetting(Context context, Registry registry) {
     if (context.post().format(doubt.island) > 3
         && (askedAt == NEVER || heardAt > askedAt + ASK_AGAIN_MS)) {
       askedAt = Math.max(heardAt, context.replica().time());
-      Control.Body question = new Control.Gained(List.of(new ZonePattern(doubt.suffix)));
+      Control.Body question =
+          new Control.Gained(List.of(new ZonePattern(doubt.suffix)), doubt.since);
       context.send(doubt.island, new Control(context.island(), 0, question));
     }
     if (!registry.feeds.containsKey(doubt.island)) {
       registry.follow(doubt.island); // only its list shows that it is heard
     }
-    return new Doubt(doubt.suffix, doubt.apart, doubt.island, askedAt, heardAt);
+    return new Doubt(doubt.suffix, doubt.apart, doubt.island, doubt.since, askedAt, heardAt);
   }
 
   private boolean isOurs(Name name) {

@@ -221,6 +221,23 @@ class EarlierIslandsTest {
   }
 
   @Test
+  void theAnswerToAnEarlierQuestionComesLate() {
+    Island io = sea.found("io", "*.earth.");
+    move("warm.earth.", "io");
+    sea.network.lost = sent -> sent.from().equals("earth") && late.add(sent);
+    move(SUFFIX, "io");
+    List<StreamMessage> stale = List.copyOf(late);
+    late.clear();
+    move(SUFFIX, "nobody");
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
+    move(SUFFIX, "io");
+    io.restart();
+    stale.stream().filter(sent -> sent.to().equals("io")).forEach(io.post::receive);
+    sea.run(70_000);
+    requireVetted(io);
+  }
+
+  @Test
   void aPartMovesOnAsTheRestComesBack() {
     Island luna = sea.found("luna");
     Island io = sea.found("io");
