@@ -12,6 +12,8 @@ Found by the independent check of the fixes to moves and loads. The fix of `move
 
 **Repeats.** 2 of 2 by the script, and once with three islands and other suffixes. The control passes.
 
-**Open**, with its script, `move_with_the_root_refuses_unheard_zone`.
+**Fix.** `isBare` also holds if the suffix is still one, and only catch-alls are above it. The script is `move_with_the_root_refuses_unheard_zone`.
 
-**An attempt.** `isBare` also held if only catch-alls were above the suffix. The script passed, and so did `MoveTest`. It was not kept, since its own test was not finished and the simulation was not run. That test's helper must keep Earth's authority when it sets its suffixes.
+**Test.** `MovingZoneTest.anUnheardZoneBelowTheRootIsAwaitedOnlyIfItsSuffixBarsTheRootZone`. Without the fix it gets REFUSED.
+
+**Cost.** Names in no zone under such a suffix miss until the old island is heard, or the new one adds a zone at the suffix.

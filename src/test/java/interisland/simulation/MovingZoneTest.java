@@ -257,6 +257,22 @@ class MovingZoneTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnheardZoneBelowTheRootIsAwaitedOnlyIfItsSuffixBarsTheRootZone(boolean staysASuffix) {
+    Name name = Name.of("www.net.");
+    setSuffixes("earth", Name.ROOT);
+    add("earth", Name.ROOT);
+    addInABlackout(NET);
+    setSuffixes("luna", DEPOT);
+    if (staysASuffix) {
+      setSuffixes("earth", Name.ROOT, NET);
+    }
+    world.run(90_000);
+    assertThat(lookUp("earth", name).status())
+        .isEqualTo(staysASuffix ? Status.MISS : Status.NXDOMAIN);
+  }
+
   @Test
   void aNewSuffixWithoutAZoneIsRefusedOnceItsOldIslandIsHeard() {
     Name name = Name.of("www.lab.luna.");
@@ -343,7 +359,8 @@ class MovingZoneTest {
   private void setSuffixes(String island, Name... more) {
     Party old = requireNonNull(world.federation().party(island));
     List<Name> suffixes = Stream.concat(Stream.of(Name.of(island)), Stream.of(more)).toList();
-    Party party = new Party(island, old.number(), old.kind(), suffixes, old.keys());
+    Party party =
+        new Party(island, old.number(), old.kind(), suffixes, old.keys(), island.equals("earth"));
     order(
         "earth",
         new DirectoryCommand.Introduce(new Federation(List.of(party), List.of()), false, false));

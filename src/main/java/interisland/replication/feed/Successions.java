@@ -242,7 +242,10 @@ final class Successions {
   /** Whether the suffix's owner has no zone at it, and can have none above it. */
   private boolean isBare(Name suffix) {
     String owner = owner(suffix);
-    return !has(owner, suffix) && (suffix.isRoot() || !owner(suffix.parent()).equals(owner));
+    return !has(owner, suffix)
+        && (suffix.isRoot()
+            || !owner(suffix.parent()).equals(owner)
+            || (registry.topology().suffixes().containsKey(suffix) && !hasOuter(suffix)));
   }
 
   private boolean isOpen(Loss loss) {
@@ -413,13 +416,15 @@ final class Successions {
         && owner(claim.suffix().parent()).equals(claim.island())
         // An older origin stops at the suffix, so no request would bring the zone above.
         && !context.post().isKnownToBeBelow(claim.island(), 4)
-        // A catch-all's zone is usually a resolver's, which would deny the names above our zones.
-        && registry.settings.claims.stream()
-            .map(Claim::suffix)
-            .anyMatch(
-                outer ->
-                    claim.suffix().parent().isWithin(outer)
-                        && !LocalZones.CATCH_ALLS.contains(outer));
+        && hasOuter(claim.suffix());
+  }
+
+  /** A catch-all does not count. Its zone is usually a resolver's, and would deny our names. */
+  private boolean hasOuter(Name suffix) {
+    return registry.settings.claims.stream()
+        .map(Claim::suffix)
+        .anyMatch(
+            outer -> suffix.parent().isWithin(outer) && !LocalZones.CATCH_ALLS.contains(outer));
   }
 
   private SortedSet<Name> awaited() {
