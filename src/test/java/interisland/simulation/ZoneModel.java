@@ -84,6 +84,9 @@ final class ZoneModel {
   /** The serial in the backup from which the last epoch began. */
   private int backupSerial;
 
+  /** The epoch that made that serial. Every version of a later one is missing from the backup. */
+  private long backupEpoch;
+
   private final Map<Integer, Version> bySerial = new HashMap<>();
   private final Map<Name, NavigableMap<Integer, Set<Rr>>> owners = new HashMap<>();
   private final Map<Name, List<Name>> subtrees = new HashMap<>();
@@ -116,6 +119,7 @@ final class ZoneModel {
     head().supersededAt = epoch;
     epochs.put(epoch, versions.size());
     backupSerial = backup.serial;
+    backupEpoch = backup.epoch;
     append(
         serial,
         -1,
@@ -125,7 +129,7 @@ final class ZoneModel {
 
   /**
    * Changes only the serial, if that leaps past one of an earlier epoch which neither the restore
-   * nor its backup had passed.
+   * nor its backup had passed. A backup has passed no serial of a later epoch than its own.
    */
   void leapAgain(int serial, long now) {
     Version head = head();
@@ -134,7 +138,7 @@ final class ZoneModel {
         versions.stream()
             .filter(old -> old.epoch < head.epoch)
             .filter(old -> head.serial - old.serial <= 0 || first - old.serial <= 0)
-            .filter(old -> old.serial - backupSerial > 0)
+            .filter(old -> old.epoch > backupEpoch || old.serial - backupSerial > 0)
             .mapToLong(old -> old.serial - head.serial + 100_000_000L)
             .filter(leap -> leap > 0)
             .anyMatch(leap -> serial - head.serial == Math.min(leap, Integer.MAX_VALUE));
