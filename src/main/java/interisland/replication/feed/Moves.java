@@ -159,11 +159,15 @@ final class Moves {
     while (!vacated.isEmpty()) {
       Name apex = vacated.removeFirst();
       String owner = registry.topology().owner(apex);
-      if (context.zone(apex) != null) {
+      // The new origin's replica may have come in the same entry as the removal.
+      Zone zone = context.zone(apex);
+      if (zone != null && zone.info().origin().equals(context.island())) {
         continue;
       }
       ceded.remove(apex);
-      Feed feed = owner == null || context.replica().format() < 3 ? null : registry.find(owner);
+      int leastFormat = zone == null ? 3 : 4;
+      Feed feed =
+          owner == null || context.replica().format() < leastFormat ? null : registry.find(owner);
       Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
       if (feed != null && listing != null) {
         replicas.place(feed, listing);

@@ -24,6 +24,8 @@ import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.Tickets;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
@@ -108,6 +110,31 @@ class MoveTest {
     assertThat(move.answer(move.earth).zones().getFirst().zone().info().origin())
         .isEqualTo("earth");
     move.take(List.of(Step.EARTH_REMOVES)).finish();
+  }
+
+  /** A gateway that has started again works out the same from the zones alone. */
+  @Test
+  void aRemovedZoneIsNotCededThoughItsHeirsReplicaCameInTheSameEntry() {
+    Move move = new Move(THROUGH_EARTH, 4, 4);
+    move.take(
+        List.of(
+            Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
+    move.sea.run(70_000);
+    Island earth = move.earth;
+    Name apex = Name.of(FARM);
+    Zone heirs = move.luna.zone(FARM);
+    assertThat(earth.zones().confirmedAt(ZoneInfo.CEDED_SOURCE)).isPositive();
+
+    earth.replica.entry(
+        () -> {
+          earth.remove(apex);
+          // As a heartbeat of Luna's does.
+          earth.replica.state.zones().installPartial(apex, heirs.info(), heirs.head());
+        });
+
+    assertThat(earth.zones().confirmedAt(ZoneInfo.CEDED_SOURCE)).isZero();
+    assertThat(earth.feeds.isCeded(apex)).isFalse();
+    move.finish();
   }
 
   /** Mars may have shown Luna's zone, in the time that it has forgotten. */
