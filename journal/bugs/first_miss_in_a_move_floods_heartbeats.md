@@ -11,3 +11,5 @@ Script: `first_miss_in_a_move_floods_heartbeats`. Found by the independent check
 **Test.** `MoveTest.itsOldOriginSendsItNoMoreHeartbeatsThanUsual`, which fails without the fix.
 
 **Cost.** If the move is called off, the zone is sealed at the next ordinary heartbeat, up to a minute later.
+
+**An independent check of the fix reports:** "Its script passes. After a move was called off, a first miss in the zone was answered 51 s later, within the cost that the fix states."

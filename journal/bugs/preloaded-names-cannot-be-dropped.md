@@ -15,3 +15,5 @@ Script: `preloaded_names_cannot_be_dropped`. Found by the independent check of t
 **Test.** `PreloadedNamesTest`.
 
 **Cost.** The rows still count until they are dropped or unused. A drop that is ordered while a zone is between two origins now takes its names too, so the new origin is not asked for them.
+
+**An independent check of the fix reports:** "Its script passes, also after the zone's removal. Names dropped while the zone was whole, just after an unsubscribe or in a move left the list, and after a kill all five names that were asked for had the origin's latest records, with no alarm."

@@ -11,3 +11,5 @@ Script: `refused_confirm_is_denied`. Found by the independent check of the fixes
 **Test.** `ConfirmationsTest.aRefusalIsPassedOnFromFormat4` and `ApiServerTest.aRefusedConfirmationShowsNoDenial`.
 
 **Cost.** A refused confirmation never turns into `nxdomain`, even if the name is absent at the origin: the client must ask again. Before format 4 the bug remains.
+
+**An independent check of the fix reports:** "Its script passes, and confirmations of absent names were still denied in hidden, removed and moving zones and after a move was called off. At a resolver's --max-names a held absent name was denied, and read refused only once preloads had filled the resolver."

@@ -15,3 +15,5 @@ Script: `repeated_confirm_is_refused_in_upgrade`. Found by the independent check
 **Test.** `SpentTicketsTest`.
 
 **Cost.** Until the island enters format 4, a lookup that its name overtakes can be given a ticket that was answered before, as in version 0.3.
+
+**An independent check of the fix reports:** "Its script passes. While the other two gateways were upgraded from 0.3 and the island entered format 4, none of 94 repeated confirmations was refused, and all 40 tickets read nxdomain."
