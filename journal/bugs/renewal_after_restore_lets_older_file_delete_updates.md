@@ -15,3 +15,5 @@ Script: `renewal_after_restore_lets_older_file_delete_updates`. Found by the ind
 
 **Cost.** After a restore each zone needs one `--force` before it takes a file with other records and a newer serial, however many other loads came between.
 That load is the operator's word that the files have all that is wanted: updates from before it are no longer guarded.
+
+**An independent check of the fix reports:** "The script passes, and after a restore an older file with a newer serial stayed refused across unchanged and edited exports, a forced dry run, a kill, a second restore and an upgrade from 0.3.0; one forced load ended that, and removals in a move worked. But the first unforced load still ends the guard of updates that are in the history, after a restore for a file at the zone's serial, and after a plain upgrade also for one with a newer serial."
