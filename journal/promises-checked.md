@@ -123,6 +123,13 @@ These leads were not followed:
 - After a restart, DNS answers up to a second before the HTTP port opens, since `Api.serve` lets the first DNS answer go first, as in 0.3.0. On busy cores that fails two given scripts, which wait only for DNS: `moved_zone_refused_for_good` and `damaged_write_ahead_file_enters_checkpoints`.
 - One record whose origin ran 0.3.0 refused names in a move.
 
+The checks of the fixes that followed left these:
+
+- After a leap that is capped at 2^31, a secondary that lags by one update may not follow. This is arithmetic alone.
+- `names drop` says that each name is served for a round trip, also where its zone is whole or gone.
+- Renewing signatures that an update brought is refused as undoing that update.
+- One `party add` in which two islands each gave up a suffix was refused with 409.
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.
@@ -173,3 +180,10 @@ At 00babdba, 4,988 of the 5,000 seeds from 600000 passed, and all ended.
 | 600923 | [`early-question-waits-an-hour`](bugs/early-question-waits-an-hour.md) |
 | 601226 | [`withheld-alarm-for-no-name`](bugs/withheld-alarm-for-no-name.md) |
 | 601353 | [`foreign-zone-after-move`](bugs/foreign-zone-after-move.md) |
+
+At 7585ff86, 1,497 of the 1,500 seeds from 700000 passed, and all ended. Twenty thousand were wanted on the final code, and were not run.
+
+| seeds | cause |
+|---|---|
+| 700107, 700363 | [the model refused a leap that was needed](bugs/model_rejects_leap_past_a_lost_epoch.md) |
+| 701002 | [a removed zone stayed ceded, and the members differed](bugs/removed_zone_stays_ceded_and_members_differ.md) |
