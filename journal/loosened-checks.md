@@ -98,3 +98,5 @@ No changed test hides lost data or a wrong answer. `SlowRefillTest` was looser t
 - **`SlowRefillTest`.** Each case has its own limit, of 8, 12 and 75 stalls, in place of 150. In the check's trials of those limits, all three cases failed without the fix, two without the wait for the best source, and one without the doubling.
   The slowest case takes 66 stalls with the whole fix and 46 with the doubling alone, as four fetches still run out of patience first.
 - **`CleanHopTest`.** Each expected failure first asserts a ceiling that must hold: under 570 datagrams at 5 light seconds, under 835 at 240, and under 17,600,000 bytes a day. The figures are 518, 759 and 16,004,928.
+
+`ZoneModel.leapAgain` now also accepts [a leap past a serial of a lost epoch](bugs/model_rejects_leap_past_a_lost_epoch.md). An independent check worked out both seeds' serials again, and found the old check wrong and the new one wider by that case alone.

@@ -22,3 +22,5 @@ The rest stands: the version is of an earlier epoch, this one has not passed it 
 
 **What remains.** The model does not ask whether a neighbour really held the version.
 It also allows the longest step, 2^31 - 1, after which this epoch's serials from before the present one look newer than the zone's. No secondary was tried against that.
+
+**An independent check of the fix reports:** "Only read, with both seeds' serials recomputed: the old check was wrong, as each told serial is newer than the present one (RFC 1982) and was never in the backup. The new one adds only exact leaps past a lost epoch's serial that this epoch has not passed or has shared; like the old one it would accept a needless leap past a serial that no neighbour held, or that looks newer only after the longest step."

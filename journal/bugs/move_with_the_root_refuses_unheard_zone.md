@@ -17,3 +17,5 @@ Found by the independent check of the fixes to moves and loads. The fix of `move
 **Test.** `MovingZoneTest.anUnheardZoneBelowTheRootIsAwaitedOnlyIfItsSuffixBarsTheRootZone`. Without the fix it gets REFUSED.
 
 **Cost.** Names in no zone under such a suffix miss until the old island is heard, or the new one adds a zone at the suffix.
+
+**An independent check of the fix reports:** "Its script passes, and when the root with a resolver and three suffixes moved in a blackout, the new island still resolved outside names and every wait ended once the old island was heard. The only change seen from before the fix is its stated cost, that a name under a new suffix with no zone misses until then and is not refused; keep the fix."

@@ -11,3 +11,5 @@ Script: `stale_answer_frees_hidden_zone`. Found by the independent check of [the
 **Test.** `EarlierIslandsTest.theAnswerToAnEarlierQuestionComesLate`.
 
 **Cost.** A few bytes in two messages of format 4. An answer that is ignored can add a round trip to the wait.
+
+**An independent check of the fix reports:** "Its script and two heir scripts pass; with a restart of the new island, nine quick moves, a restore of the old island and two of the new (one run each), a public zone was served at once, the hidden one never showed, and every wait ended. A restore of the new island from a backup made during the wait stretched it to between 6,300 and 8,200 s at a light time of 600 s, as it did before the fix; keep the fix."
