@@ -90,7 +90,9 @@ public final class FiledVersions {
     if (filed.epoch() == head.epoch() && filed.sequence() <= head.sequence()) {
       Row row = row(zone);
       long at = filed.sequence();
-      Loads loads = Objects.requireNonNullElse(row.loads, new Loads(at, List.of()));
+      // Steps that are not known to be loads count as updates, unless the first load is forced.
+      Loads first = new Loads(filed.forced() ? at : 0, List.of());
+      Loads loads = Objects.requireNonNullElse(row.loads, first);
       // No load can be compared with the updates that a restore folded into the first version, so
       // only the operator can say that a file replaces them. Any other file counts as an export.
       long loaded = row.loaded == NONE && !filed.forced() ? NONE : Math.max(row.loaded, at);

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
+import interisland.dns.Delta;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.federation.Federation;
 import interisland.origin.zones.OwnZoneCommand.Filed;
 import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
+import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.util.List;
@@ -50,8 +55,26 @@ class FiledVersionsTest {
     assertThat(own.filed().loaded(zone)).hasValue(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAForcedFirstLoadEndsTheGuardOfEarlierUpdates(boolean forced) {
+    Zone zone = upgraded(true);
+    replica.entry(
+        () -> {
+          Draft draft = ledger.draft(zone.apex());
+          Rr added = RecordText.parse("www.earth. 60 IN A 10.0.0.1");
+          draft.apply(new Delta(Serials.with(draft.soa(), 2), List.of(), List.of(added)));
+          ledger.commit(draft);
+        });
+    Zone updated = Objects.requireNonNull(tables.snapshot().get(zone.apex()));
+
+    note(updated, Filing.MATCHED, forced);
+
+    assertThat(own.filed().loads(updated).after()).isEqualTo(forced ? 1 : 0);
+  }
+
   private void note(Zone zone, Filing how, boolean forced) {
-    Filed filed = new Filed(zone.apex(), zone.head().epoch(), 0, how, forced);
+    Filed filed = new Filed(zone.apex(), zone.head().epoch(), zone.head().sequence(), how, forced);
     replica.entry(() -> own.filed().note(zone, filed));
   }
 

@@ -1,0 +1,13 @@
+# A zone's first load after an upgrade or a restore ended the guard of earlier updates
+
+Scripts: `load_after_upgrade_forgets_earlier_updates` and `load_after_restore_forgets_later_updates`. Found by the independent check of the guard of loads. Version 0.3.0 has no guard.
+
+**How it showed.** An update was made under 0.3, or after a restore. An unchanged export was loaded. An older file then deleted the update with no `--force`, though it had been refused before that load (O2).
+
+**Cause.** `FiledVersions.note` began the list of loads at the first load, and nothing before it was compared. [That was on purpose](abandoned_load_deletes_later_update.md), since loads under 0.3 cannot be told from updates.
+
+**Fix.** Only a forced first load begins the list there. After any other, the earlier steps count as updates.
+
+**Test.** `FiledVersionsTest.onlyAForcedFirstLoadEndsTheGuardOfEarlierUpdates`, which fails without the fix.
+
+**Cost.** A file that undoes what a load under 0.3 did can need `--force`, for as long as the history has that load.
