@@ -13,3 +13,5 @@ Found by the simulation: seed 701002.
 **Wrong guess.** That one of the latest fixes had brought it. The faulty line is older, and they only changed the seed's story. A first form of the fix only ended the ceding, and the island did not get the zone whole.
 
 **Cost.** None is known. In format 3 the island still does not ask for the whole zone in that entry, as members of 0.3 do not.
+
+**An independent check of the fix reports:** "Moved and removed 300 zones at a three-gateway island under updates, then restarted one gateway and emptied another, on the fix and beside 0.3: no members-differ, and all 300 were whole. The build before the fix passed too, so the same-entry case was only read."
