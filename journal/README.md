@@ -605,6 +605,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `removed_zone_stays_ceded_and_members_differ` | fixed | [notes](bugs/removed_zone_stays_ceded_and_members_differ.md) |
 | `load_after_upgrade_forgets_earlier_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | `load_after_restore_forgets_later_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
+| `forced_first_load_forgets_kept_update` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
+| `forced-first-load-after-upgrade` | open | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |

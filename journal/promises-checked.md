@@ -130,6 +130,10 @@ The checks of the fixes that followed left these:
 - Renewing signatures that an update brought is refused as undoing that update.
 - One `party add` in which two islands each gave up a suffix was refused with 409.
 
+## The given scripts at 931cc3fa
+
+Of the 179, 175 passed, on three cores each. `answered_ticket_has_aliases_alone`, `second_inbox_reader_skips_answers_after_restore` and `quiet_link_cost` failed, and are known issues. `long_calls_fail_health_check` needs four cores, and did not start.
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.

@@ -6,9 +6,12 @@ Scripts: `load_after_upgrade_forgets_earlier_updates` and `load_after_restore_fo
 
 **Cause.** `FiledVersions.note` began the list of loads at the first load, and nothing before it was compared. [That was on purpose](abandoned_load_deletes_later_update.md), since loads under 0.3 cannot be told from updates.
 
-**Fix.** Only a forced first load begins the list there. After any other, the earlier steps count as updates.
+**Fix.** After a restore in format 4 every load is noted, so the list begins with the epoch. After an upgrade only a forced first load begins it there, and after any other the earlier steps count as updates.
+The first form of the fix let a forced load begin the list after a restore too. Its check showed that to be the ordinary path (`forced_first_load_forgets_kept_update`).
 
-**Test.** `FiledVersionsTest.onlyAForcedFirstLoadEndsTheGuardOfEarlierUpdates`, which fails without the fix.
+**What is open.** After an upgrade, a forced first load still ends the guard of the updates that it kept (`forced-first-load-after-upgrade`). Without that way out, a signed zone's every change would be refused for undoing a load of 0.3.
+
+**Tests.** `FiledVersionsTest.aFirstLoadAfterAnUpgradeKeepsEarlierUpdatesGuarded` and `soDoesAForcedOneInANewEpoch`, which fail without the fix.
 
 **Cost.** A file that undoes what a load under 0.3 did can need `--force`, for as long as the history has that load.
 

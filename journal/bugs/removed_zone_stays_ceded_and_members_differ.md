@@ -2,7 +2,7 @@
 
 Found by the simulation: seed 701002.
 
-**How it showed.** All three members of an island raised `members-differ` in `zones`. Two still had a time from which ceded zones age. The third had none.
+**How it showed.** All three members of an island raised `members-differ` in `zones`. Two still had a time from which ceded zones age. The third had none. On real processes, one of 300 quick moves left a zone ceded, and after a restart and a refill no gateway answered for any of those zones.
 
 **Cause.** `Moves.ceded` lives in memory, and is worked out from the zones at a start or a refill. `Moves.finishEntry` took a removed zone out of it only if the apex was empty. If the new origin's heartbeat came in the same log entry as the removal, a partial replica was already there. So running members kept the zone as ceded, while one that loaded its state later did not, and cleared the time. The island also did not ask for the whole zone.
 
@@ -14,4 +14,4 @@ Found by the simulation: seed 701002.
 
 **Cost.** None is known. In format 3 the island still does not ask for the whole zone in that entry, as members of 0.3 do not.
 
-**An independent check of the fix reports:** "Moved and removed 300 zones at a three-gateway island under updates, then restarted one gateway and emptied another, on the fix and beside 0.3: no members-differ, and all 300 were whole. The build before the fix passed too, so the same-entry case was only read."
+**An independent check of the fix reports:** "With three gateways at the old island, 300 zones were each removed within a second of being added at the busy new origin, then one gateway was restarted and another emptied: an earlier build kept one zone ceded and all three raised members-differ (1 run of 1), while the fix raised no alarm and held all 300 whole (2 runs, and 1 beside gateways of 0.3). The race is rare (1 removal of 300) and it is not known that those runs met it; reading found no way for stored state to differ from 0.3's or after a restart."

@@ -43,7 +43,7 @@ public final class FiledVersions {
   /**
    * Sequences in the history of one epoch.
    *
-   * @param loads null until the zone is first added or loaded in it
+   * @param loads null from an upgrade until the next load, as earlier formats noted none
    */
   private record Row(long epoch, long loaded, long exported, @Nullable Loads loads) {}
 
@@ -124,7 +124,9 @@ public final class FiledVersions {
       return new Row(epoch, 0, NONE, new Loads(0, List.of()));
     }
     Row row = stored == null ? null : Cbor.decode(stored, Row.class);
-    return row != null && row.epoch == epoch ? row : new Row(epoch, NONE, NONE, null);
+    return row != null && row.epoch == epoch
+        ? row
+        : new Row(epoch, NONE, NONE, new Loads(0, List.of()));
   }
 
   private void put(Name apex, Row row) {

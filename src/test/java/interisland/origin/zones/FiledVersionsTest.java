@@ -2,6 +2,7 @@ package interisland.origin.zones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Delta;
@@ -20,6 +21,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,10 +57,28 @@ class FiledVersionsTest {
     assertThat(own.filed().loaded(zone)).hasValue(0);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyAForcedFirstLoadEndsTheGuardOfEarlierUpdates(boolean forced) {
-    Zone zone = upgraded(true);
+  @Test
+  void aFirstLoadAfterAnUpgradeKeepsEarlierUpdatesGuarded() {
+    assertThat(guardedAfterAnUpdateAndALoad(upgraded(true), false)).isZero();
+  }
+
+  @Test
+  @KnownBug("forced-first-load-after-upgrade")
+  void soDoesAForcedOne() {
+    assertThat(guardedAfterAnUpdateAndALoad(upgraded(true), true))
+        .as("forced-first-load-after-upgrade")
+        .isZero();
+  }
+
+  @Test
+  void soDoesAForcedOneInANewEpoch() {
+    Zone old = upgraded(false);
+    replica.entry(() -> ledger.create(old, old.info(), LocalReplica.EPOCH + 1));
+    assertThat(guardedAfterAnUpdateAndALoad(old, true)).isZero();
+  }
+
+  /** The sequence after which a later load is compared with the updates. */
+  private long guardedAfterAnUpdateAndALoad(Zone zone, boolean forced) {
     replica.entry(
         () -> {
           Draft draft = ledger.draft(zone.apex());
@@ -67,10 +87,8 @@ class FiledVersionsTest {
           ledger.commit(draft);
         });
     Zone updated = Objects.requireNonNull(tables.snapshot().get(zone.apex()));
-
     note(updated, Filing.MATCHED, forced);
-
-    assertThat(own.filed().loads(updated).after()).isEqualTo(forced ? 1 : 0);
+    return own.filed().loads(updated).after();
   }
 
   private void note(Zone zone, Filing how, boolean forced) {
