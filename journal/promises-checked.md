@@ -134,6 +134,17 @@ The checks of the fixes that followed left these:
 
 Of the 179, 175 passed, on three cores each. `answered_ticket_has_aliases_alone`, `second_inbox_reader_skips_answers_after_restore` and `quiet_link_cost` failed, and are known issues. `long_calls_fail_health_check` needs four cores, and did not start.
 
+## Records of the last fixes
+
+An independent check made these while the last small fixes went in. Times were not judged.
+
+| on | record | result |
+|---|---|---|
+| 721a2b13 | `all`, seed 771501: 115,110 answers, 3,487 saved updates, 5,409 tickets | no rule broke |
+| db5ba333 | the second recorder: 26,883 answers, 1,910 updates, 1,497 tickets, with moves and hidings | no rule broke |
+| 5810b3d5 | the same, with a restore of each island: 32,148 answers | an outside name showed its previous value once, under the leapt serial. The newer one was fetched seconds before the restore, so this is probably what a restore loses |
+| bf16f4fb | `restore`, seed 771504: 85,319 answers, 3,746 saved updates | the judge called 164 updates lost, and all 164 were in the later AXFRs. A restored gateway answers a first IXFR with the whole zone, so the recorder misses the first steps. `run.py restore` gives this false alarm until it is mended |
+
 ## What the fixes cost
 
 `bench/worst-day --scale 0.1 --seed 77` ran on an idle machine of 32 cores, for 0.3.0 and 67d6cb7 in turn. Every run passed. Each bug's file has the costs in availability.
