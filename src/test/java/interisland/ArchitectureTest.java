@@ -12,8 +12,6 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import interisland.cluster.state.IslandState;
-import interisland.cluster.state.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,20 +94,6 @@ class ArchitectureTest {
         .singleElement()
         .asString()
         .startsWith("interisland.tools.cli.Main.main(");
-  }
-
-  @Test
-  void aClientsRequestReadsTheFormatOnlyOnceItIsKnown() {
-    noClasses()
-        .that()
-        .resideInAnyPackage(packages("node.admin serve.."))
-        .or()
-        .haveSimpleName("Updater")
-        .should()
-        .callMethod(Replica.class, "format")
-        .orShould()
-        .callMethod(IslandState.class, "format")
-        .check(PRODUCT);
   }
 
   @Test

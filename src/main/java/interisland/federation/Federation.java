@@ -1,7 +1,7 @@
 package interisland.federation;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.federation.plan.Contact;
 import interisland.zone.lookup.Overrides;
@@ -51,12 +51,8 @@ public record Federation(List<Party> parties, List<Contact> contacts, Map<String
   }
 
   /** As {@link #requireOrigin(Name, String)} for a command, as the island's format has it. */
-  public void requireOrigin(Name apex, Replica replica) {
-    if (replica.format() > 2) {
-      requireOrigin(apex, replica.island());
-    } else {
-      requireSuffix(apex, replica.island());
-    }
+  public void requireOrigin(Name apex, StateContext replica) {
+    requireOrigin(apex, replica.island());
   }
 
   /** Refuses a zone that the island may not be the origin of. */

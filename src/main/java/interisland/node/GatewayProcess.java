@@ -101,7 +101,7 @@ public final class GatewayProcess {
             .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
-    wire.start(linkLoop, gateway.island().post()::receive);
+    wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
     try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
         var _ = Api.serve(gateway, own, health)) {

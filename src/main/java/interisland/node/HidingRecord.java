@@ -44,9 +44,7 @@ final class HidingRecord {
   }
 
   private void look() {
-    if (recalling
-        || island.state().log().role() == ReplicatedLog.Role.CATCHING_UP
-        || island.state().format() < 4) {
+    if (recalling || island.state().log().role() == ReplicatedLog.Role.CATCHING_UP) {
       return;
     }
     byte[] note = island.feeds().hidingNote();

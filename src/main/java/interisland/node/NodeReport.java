@@ -155,7 +155,8 @@ final class NodeReport implements StatusRoutes.Extras {
           Call.await(
               CompletableFuture.supplyAsync(island.feeds()::status, island.state().loop())
                   .thenComposeAsync(
-                      feeds -> island.post().status().thenApply(post -> new Traffic(feeds, post)),
+                      feeds ->
+                          island.transport().status().thenApply(post -> new Traffic(feeds, post)),
                       island.state().loop()),
               PATIENCE));
     } catch (Refusal _) {

@@ -211,7 +211,6 @@ final class SettingsWatch {
   private boolean hide(Setting setting) {
     if (!setting.key().equals(Setting.HIDE)
         || (settled == null && island.feeds().wasPublished(ZonePattern.of(setting.subject())))
-        || island.state().format() < 2
         || !ordered.add(setting)) {
       return false;
     }

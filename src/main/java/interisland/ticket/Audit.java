@@ -1,6 +1,6 @@
 package interisland.ticket;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.Partials;
 import interisland.zone.Zones;
@@ -20,7 +20,7 @@ final class Audit {
   /** A step costs a read at random for each ticket. */
   private static final long PAUSE_NANOS = 450_000_000;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Partials partials;
 
   /** No ticket below this number is pending. */
@@ -29,16 +29,16 @@ final class Audit {
   private long next;
   private long steppedAt;
 
-  Audit(Replica replica, Partials partials) {
+  Audit(StateContext replica, Partials partials) {
     this.replica = replica;
     this.partials = partials;
     steppedAt = replica.loop().nanos();
   }
 
   /** Looks at some more tickets, and returns the awaited names of those that are stuck. */
-  List<Name> step(TicketStore book) {
-    if (book.open() == 0) {
-      floor = book.issued() + 1;
+  List<Name> step(TicketStore ticketStore) {
+    if (ticketStore.open() == 0) {
+      floor = ticketStore.issued() + 1;
       return List.of();
     }
     long now = replica.loop().nanos();
@@ -46,11 +46,11 @@ final class Audit {
       return List.of();
     }
     steppedAt = now;
-    long start = next > book.issued() ? floor : Math.max(next, floor);
+    long start = next > ticketStore.issued() ? floor : Math.max(next, floor);
     boolean allAnswered = start == floor;
     Set<Name> stuck = new LinkedHashSet<>();
-    next = book.issued() + 1;
-    for (Ticket ticket : book.from(start, TICKETS_AT_ONCE)) {
+    next = ticketStore.issued() + 1;
+    for (Ticket ticket : ticketStore.from(start, TICKETS_AT_ONCE)) {
       next = ticket.number() + 1;
       allAnswered &= ticket.answered();
       if (allAnswered) {

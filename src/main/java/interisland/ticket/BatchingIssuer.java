@@ -4,7 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.time.Gathering;
 import interisland.base.time.Loop;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.zone.Zones;
@@ -44,7 +44,7 @@ public final class BatchingIssuer implements TicketIssuer {
   private static final long BUSY_NANOS = 100_000_000;
 
   private final Tickets tickets;
-  private final Replica replica;
+  private final StateContext replica;
   private final Journal journal;
   private final Views views;
   private final Loop loop;

@@ -4,7 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.cluster.raft.Member;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class Eras {
   private static final byte[] KEY = TicketTable.ERA.key().toBytes();
 
-  private final Replica replica;
-  private final TicketStore book;
+  private final StateContext replica;
+  private final TicketStore ticketStore;
   private Era era;
 
-  Eras(Replica replica, TicketStore book) {
+  Eras(StateContext replica, TicketStore ticketStore) {
     this.replica = replica;
-    this.book = book;
+    this.ticketStore = ticketStore;
     era = read(replica.store());
   }
 
@@ -64,9 +64,10 @@ final class Eras {
 
   private void open(List<Member> voters, byte @Nullable [] secret) {
     // An island that is restored must not derive the IDs of the tickets that it has lost.
-    book.ids.renew(new ByteWriter().u64(replica.epoch()).toBytes(), book.issued() + 1);
+    ticketStore.ids.renew(
+        new ByteWriter().u64(replica.epoch()).toBytes(), ticketStore.issued() + 1);
     if (secret != null) {
-      book.ids.renew(secret, book.issued() + 1);
+      ticketStore.ids.renew(secret, ticketStore.issued() + 1);
     }
     save(new Era(replica.epoch(), era.number() + 1, replica.elapsed(), voters, null));
   }

@@ -11,7 +11,7 @@ import interisland.base.time.Loop;
 import interisland.cluster.peer.PeerNetwork;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import interisland.ticket.JournalMessage.Kind;
 import java.io.UncheckedIOException;
@@ -93,7 +93,7 @@ public final class Journal {
 
   final Loop loop;
   private final Tickets tickets;
-  private final Replica replica;
+  private final StateContext replica;
   private final Ports ports;
   private final Member self;
   private final Issuer own = new Issuer();

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.time.Loop;
-import interisland.cluster.state.Replica;
-import interisland.replication.partial.Partials;
+import interisland.cluster.state.StateContext;
+import interisland.replication.partial.Fetch;
 import interisland.zone.lookup.Expectation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ final class LogIssuer {
   private static final int FULL_DISK_PATIENCE_MS = 1000;
 
   private final Tickets tickets;
-  private final Replica replica;
+  private final StateContext replica;
   private final Journal journal;
   private final Loop loop;
   private final Consumer<Miss> ended;
@@ -90,7 +90,7 @@ final class LogIssuer {
           batch.forEach(miss -> turns.done(miss.host()));
           propose();
         });
-    Map<Partials.Fetch, Expectation> times = new HashMap<>();
+    Map<Fetch, Expectation> times = new HashMap<>();
     for (int i = 0; i < batch.size(); i++) {
       CompletableFuture<TicketIssuer.Pending> result = batch.get(i).result();
       switch (results == null ? null : results.get(i)) {
@@ -99,7 +99,7 @@ final class LogIssuer {
                 replica.log().diskNearlyFull() ? diskFull() : requireNonNull(failure));
         case TicketCommand.Denied denied -> result.completeExceptionally(denied.refusal());
         case TicketCommand.Granted granted -> {
-          Partials.Fetch fetch = granted.fetch();
+          Fetch fetch = granted.fetch();
           Expectation expectedAt =
               fetch == null
                   ? Expectation.of(replica.clock().now())

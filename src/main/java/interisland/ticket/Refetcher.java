@@ -1,6 +1,6 @@
 package interisland.ticket;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.Partials;
 import interisland.zone.Zone;
@@ -21,7 +21,7 @@ final class Refetcher {
 
   private static final int HASH_BITS = 23;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Partials partials;
 
   /**
@@ -35,7 +35,7 @@ final class Refetcher {
 
   private long viewOfLastWalk = -1;
 
-  Refetcher(Replica replica, Partials partials) {
+  Refetcher(StateContext replica, Partials partials) {
     this.replica = replica;
     this.partials = partials;
   }

@@ -1,7 +1,7 @@
 package interisland.ticket;
 
 import interisland.base.time.Loop;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.ticket.TicketIssuer.Pending;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,12 +27,12 @@ final class Repeats {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Map<String, Known> known = new ConcurrentHashMap<>();
   private final Deque<Known> oldestFirst = new ArrayDeque<>();
   private boolean sweeping;
 
-  Repeats(Replica replica) {
+  Repeats(StateContext replica) {
     this.replica = replica;
   }
 

@@ -5,10 +5,10 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.base.store.StoredQueue;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.replication.partial.Arrival;
 import interisland.replication.partial.Partials;
-import interisland.replication.partial.Partials.Arrival;
 import interisland.zone.lookup.Answer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -64,32 +64,35 @@ final class Resolution {
   /** What becomes of a question's tickets: they wait for a name, or with null are answered. */
   private record Fate(@Nullable Name awaited, boolean homeless) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Partials partials;
-  private final TicketStore book;
+  private final TicketStore ticketStore;
   private final Consumer<TicketRequest> delivered;
   private final StoredQueue names;
   private final StoredQueue subtrees;
 
   /** The consumer hears of each ticket that enters its inbox. */
   Resolution(
-      Replica replica, Partials partials, TicketStore book, Consumer<TicketRequest> delivered) {
+      StateContext replica,
+      Partials partials,
+      TicketStore ticketStore,
+      Consumer<TicketRequest> delivered) {
     this.replica = replica;
     this.partials = partials;
-    this.book = book;
+    this.ticketStore = ticketStore;
     this.delivered = delivered;
     names = new StoredQueue(replica.store(), TicketTable.NAME_WAKES.key().toBytes());
     subtrees = new StoredQueue(replica.store(), TicketTable.ZONE_WAKES.key().toBytes());
   }
 
   void wake(Name name, Arrival arrival) {
-    if (book.open() > 0) {
+    if (ticketStore.open() > 0) {
       names.add(new Wake(name, arrival, new byte[0], replica.time()).toBytes());
     }
   }
 
   void wakeWithin(Name apex) {
-    if (book.open() > 0) {
+    if (ticketStore.open() > 0) {
       subtrees.add(new Wake(apex, Arrival.OTHER, new byte[0], replica.time()).toBytes());
     }
   }
@@ -121,7 +124,7 @@ final class Resolution {
         if (fate.awaited == null) {
           answer(ticket, fate.homeless);
         } else if (!fate.awaited.equals(ticket.awaited())) {
-          book.move(ticket, fate.awaited);
+          ticketStore.move(ticket, fate.awaited);
         }
       }
       left -= Math.max(1, page.rows().size());
@@ -129,11 +132,9 @@ final class Resolution {
   }
 
   void answer(Ticket ticket, boolean homeless) {
-    book.answer(ticket, homeless, replica.elapsed());
-    if (replica.format() > 1) {
-      // The read fence then keeps any node from calling it pending once another has shown it.
-      replica.makeView();
-    }
+    ticketStore.answer(ticket, homeless, replica.elapsed());
+    // The read fence then keeps any node from calling it pending once another has shown it.
+    replica.makeView();
     delivered.accept(ticket.application());
   }
 
@@ -142,9 +143,9 @@ final class Resolution {
     if (question.isMissedBy(answer, replica.island())) {
       boolean missing = answer.status() == Answer.Status.MISS;
       Arrival arrival = answer.last().equals(wake.name) ? wake.arrival : Arrival.OTHER;
-      if (arrival == Arrival.NO_ZONE && (missing || replica.format() > 3)) {
+      if (arrival == Arrival.NO_ZONE) {
         // A name that was dropped may have been wanted again since, and then has a wake to come.
-        return replica.format() > 3 && partials.isBeingResolved(answer.last(), question.type())
+        return partials.isBeingResolved(answer.last(), question.type())
             ? new Fate(answer.last(), false)
             : new Fate(null, true);
       }

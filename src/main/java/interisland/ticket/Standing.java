@@ -1,7 +1,7 @@
 package interisland.ticket;
 
 import interisland.cluster.state.Command;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -12,13 +12,13 @@ import java.util.function.LongSupplier;
 final class Standing {
   private static final int RETRY_MS = 500;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final LongSupplier issued;
   private volatile long through;
   private boolean asking;
 
   /** The supplier gives the number of the newest ticket in the store. */
-  Standing(Replica replica, LongSupplier issued) {
+  Standing(StateContext replica, LongSupplier issued) {
     this.replica = replica;
     this.issued = issued;
   }

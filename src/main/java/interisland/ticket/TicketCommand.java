@@ -5,7 +5,7 @@ import interisland.base.health.Refusal;
 import interisland.cluster.raft.Member;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import interisland.replication.partial.Partials;
+import interisland.replication.partial.Fetch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,7 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    * @param fetch null if the ticket is answered already
    * @param spent whether it was answered before this command; always false before format 4
    */
-  record Granted(String id, Partials.@Nullable Fetch fetch, boolean spent) implements Issued {}
+  record Granted(String id, @Nullable Fetch fetch, boolean spent) implements Issued {}
 
   /** It has none. */
   record Denied(Refusal refusal) implements Issued {}

@@ -3,7 +3,7 @@ package interisland.ticket;
 import interisland.base.codec.ByteReader;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
@@ -49,7 +49,7 @@ public final class TicketReader {
   public record Collected(List<Slip> slips, Zones zones) {}
 
   private final Tickets tickets;
-  private final Replica replica;
+  private final StateContext replica;
   private final Views views;
 
   public TicketReader(Tickets tickets, Views views) {
@@ -66,7 +66,7 @@ public final class TicketReader {
     return catchUp()
         .thenComposeAsync(
             _ ->
-                (book().find(id) == null ? await(id) : show(id))
+                (ticketStore().find(id) == null ? await(id) : show(id))
                     .exceptionallyComposeAsync(failure -> withoutLog(id, failure), replica.loop()),
             replica.loop());
   }
@@ -81,7 +81,7 @@ public final class TicketReader {
         .journaled()
         .thenComposeAsync(
             batches -> {
-              Ticket stored = book().find(id);
+              Ticket stored = ticketStore().find(id);
               return withZones(
                   List.of(stored == null ? journaled(id, batches, refusal) : slip(stored)));
             },
@@ -89,7 +89,7 @@ public final class TicketReader {
   }
 
   private Slip journaled(String id, List<JournalBatch> batches, Refusal why) {
-    TicketIds ids = book().ids;
+    TicketIds ids = ticketStore().ids;
     Era era = tickets.terms().era();
     for (JournalBatch batch : ids.mayBeOf(era, id) ? batches : List.<JournalBatch>of()) {
       for (ByteReader in = new ByteReader(batch.applications()); in.remaining() > 0; ) {
@@ -111,7 +111,8 @@ public final class TicketReader {
         .catchUp()
         .thenComposeAsync(
             _ ->
-                book().find(id) == null && book().ids.mayBeOf(tickets.terms().era(), id)
+                ticketStore().find(id) == null
+                        && ticketStore().ids.mayBeOf(tickets.terms().era(), id)
                     ? tickets.turnover.drain().thenComposeAsync(_ -> show(id), replica.loop())
                     : show(id),
             replica.loop());
@@ -121,7 +122,7 @@ public final class TicketReader {
    * The stored tickets. A node that has gone back to its checkpoint keeps its later views, so the
    * fence lets reads pass while the store is still being brought up to them.
    */
-  private TicketStore book() {
+  private TicketStore ticketStore() {
     if (tickets.areInDoubt()) {
       throw Tickets.inDoubt();
     }
@@ -129,12 +130,12 @@ public final class TicketReader {
       throw new Refusal(
           Refusal.Reason.UNAVAILABLE, "this gateway is rebuilding its tickets from its log");
     }
-    return tickets.book();
+    return tickets.ticketStore();
   }
 
   /** Only from format 2 does every answer make a view. */
   private CompletableFuture<?> catchUp() {
-    return replica.format() > 1 ? views.read() : replica.log().barrier();
+    return views.read();
   }
 
   private CompletableFuture<Collected> show(String id) {
@@ -147,7 +148,7 @@ public final class TicketReader {
   }
 
   private Ticket find(String id) {
-    Ticket ticket = book().find(id);
+    Ticket ticket = ticketStore().find(id);
     if (ticket == null) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
@@ -171,9 +172,9 @@ public final class TicketReader {
 
   private CompletableFuture<Collected> poll(
       byte[] inbox, long after, long deadline, BooleanSupplier wanted) {
-    Counts counts = book().counts;
+    Counts counts = ticketStore().counts;
     InboxNumbers.Start start = counts.numbers.start(inbox, counts.inboxSize(inbox), after);
-    List<Ticket> page = book().inbox(inbox, start.after(), start.through(), MAX_PAGE);
+    List<Ticket> page = ticketStore().inbox(inbox, start.after(), start.through(), MAX_PAGE);
     if (page.isEmpty() && start.resumes()) {
       return replica
           .propose(new TicketCommand.Resume(inbox, after))
@@ -226,15 +227,16 @@ public final class TicketReader {
   }
 
   private Slip slip(Ticket ticket) {
-    TicketStore book = book();
+    TicketStore ticketStore = ticketStore();
     long seq =
         ticket.answered()
-            ? book.counts
+            ? ticketStore
+                .counts
                 .numbers
                 .seq(ticket.application().inbox(), ticket.seq())
                 .orElse(Slip.UNNUMBERED)
             : 0;
-    return new Slip(book.ids.id(ticket), ticket.question(), seq, ticket.homeless());
+    return new Slip(ticketStore.ids.id(ticket), ticket.question(), seq, ticket.homeless());
   }
 
   private CompletableFuture<Collected> withZones(List<Slip> slips) {

@@ -13,10 +13,13 @@ import interisland.base.store.Store;
 import interisland.cluster.raft.Member;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.cluster.state.View;
 import interisland.dns.Name;
+import interisland.replication.partial.Arrival;
+import interisland.replication.partial.Fetch;
+import interisland.replication.partial.PartialListener;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.Turn;
 import interisland.ticket.TicketCommand.Issued;
@@ -56,9 +59,9 @@ public final class Tickets implements StateModule<TicketCommand> {
   private record Settings(byte[] secret, long limitPerAddress, long nameLimit) {}
 
   /** What is rebuilt whenever the store is replaced. */
-  private record Loaded(TicketStore book, Eras eras, Resolution resolution) {}
+  private record Loaded(TicketStore ticketStore, Eras eras, Resolution resolution) {}
 
-  final Replica replica;
+  final StateContext replica;
   final Standing standing;
   final Partials partials;
   final InboxWatchers watchers;
@@ -79,7 +82,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private volatile long open;
   private volatile long issued;
 
-  public Tickets(Replica replica, Ledger ledger, Partials partials) {
+  public Tickets(StateContext replica, Ledger ledger, Partials partials) {
     this.replica = replica;
     standing = new Standing(replica, () -> issued);
     this.partials = partials;
@@ -102,7 +105,7 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   /** At a restore, once the new epoch has begun. Readers may have had answers that it lacks. */
   public void restored() {
-    book().counts.numbers.restored(replica.epoch());
+    ticketStore().counts.numbers.restored(replica.epoch());
   }
 
   /** From now on, nobody without this secret can work out the IDs that this node gives out anew. */
@@ -118,7 +121,9 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** This node's secret for IDs, unless the island has used it. */
   byte @Nullable [] unusedSecret() {
     byte[] secret = nodeSecret;
-    return secret == null || (loaded != null && loaded.book.ids.hasUsed(secret)) ? null : secret;
+    return secret == null || (loaded != null && loaded.ticketStore.ids.hasUsed(secret))
+        ? null
+        : secret;
   }
 
   /** Any thread may call. */
@@ -129,7 +134,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** From format 2, a new secret needs a new era first. */
   CompletableFuture<List<Issued>> issue(byte[] applications) {
     byte[] secret = unusedSecret();
-    return secret != null && replica.format() > 1
+    return secret != null
         ? turnover.drain().thenComposeAsync(_ -> issue(applications), replica.loop())
         : standing.propose(
             new TicketCommand.Issue(applications, replica.log().diskNearlyFull(), secret));
@@ -171,7 +176,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** Whether no journal is owed to any but these voters. Any thread may call. */
   public boolean journalsFollow(List<Member> voters) {
     Era era = terms().era();
-    return replica.format() == 1 || (era.closing() == null && era.hasVoters(voters));
+    return (era.closing() == null && era.hasVoters(voters));
   }
 
   /** How many tickets are pending. Any thread may call. */
@@ -203,8 +208,8 @@ public final class Tickets implements StateModule<TicketCommand> {
         "the gateways differ in their tickets; see the alarm members-differ");
   }
 
-  TicketStore book() {
-    return loaded().book;
+  TicketStore ticketStore() {
+    return loaded().ticketStore;
   }
 
   private Loaded loaded() {
@@ -246,9 +251,9 @@ public final class Tickets implements StateModule<TicketCommand> {
     Settings settings = settings();
     limitPerAddress = settings.limitPerAddress;
     nameLimit = settings.nameLimit;
-    TicketStore book = new TicketStore(replica.store(), settings.secret);
-    Resolution resolution = new Resolution(replica, partials, book, this::delivered);
-    loaded = new Loaded(book, new Eras(replica, book), resolution);
+    TicketStore ticketStore = new TicketStore(replica.store(), settings.secret);
+    Resolution resolution = new Resolution(replica, partials, ticketStore, this::delivered);
+    loaded = new Loaded(ticketStore, new Eras(replica, ticketStore), resolution);
     repeats.clear();
     standing.reloaded();
     publish(true);
@@ -266,9 +271,6 @@ public final class Tickets implements StateModule<TicketCommand> {
     Resolution resolution = loaded().resolution;
     switch (command) {
       case TicketCommand.Issue issue -> {
-        if (issue.newSecret() != null && replica.format() == 1) {
-          book().ids.renew(issue.newSecret(), book().issued() + 1);
-        }
         for (ByteReader in = new ByteReader(issue.applications()); in.remaining() > 0; ) {
           results.add(issue(TicketRequest.read(in), issue.diskNearlyFull()));
         }
@@ -282,37 +284,37 @@ public final class Tickets implements StateModule<TicketCommand> {
       }
       case TicketCommand.Hasten hasten -> hasten(hasten.id());
       case TicketCommand.Wake wake ->
-          wake.names().forEach(name -> resolution.wake(name, Partials.Arrival.OTHER));
+          wake.names().forEach(name -> resolution.wake(name, Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
-      case TicketCommand.Unpin _ -> book().unpin();
+      case TicketCommand.Unpin _ -> ticketStore().unpin();
       case TicketCommand.Expire _ -> expire();
       case TicketCommand.Sweep _ -> sweep();
       case TicketCommand.Resume resume ->
-          book().counts.numbers.resume(resume.inbox(), resume.seq());
+          ticketStore().counts.numbers.resume(resume.inbox(), resume.seq());
       case TicketCommand.SetLimit limit -> setLimits(limit.perAddress(), nameLimit);
       case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }
-    book().saveTotals();
+    ticketStore().saveTotals();
     publish(false);
     return results;
   }
 
   private void publish(boolean reloaded) {
-    TicketStore book = book();
+    TicketStore ticketStore = ticketStore();
     Terms before = terms;
     Era era = loaded().eras.current();
     TicketIds ids =
-        reloaded || before == null || before.ids().secrets() != book.ids.secrets()
-            ? book.ids.copy()
+        reloaded || before == null || before.ids().secrets() != ticketStore.ids.secrets()
+            ? ticketStore.ids.copy()
             : before.ids();
-    open = book.open();
-    issued = book.issued();
+    open = ticketStore.open();
+    issued = ticketStore.issued();
     terms =
         new Terms(
             replica.store().generation(),
             era,
             ids,
-            book.counts,
+            ticketStore.counts,
             issued,
             open,
             partials.names(),
@@ -335,8 +337,8 @@ public final class Tickets implements StateModule<TicketCommand> {
     }
     for (ByteReader in = new ByteReader(fold.applications()); in.remaining() > 0; ) {
       TicketRequest application = TicketRequest.read(in);
-      byte[] fingerprint = book().ids.fingerprint(application);
-      if (book().latest(fingerprint) == null) {
+      byte[] fingerprint = ticketStore().ids.fingerprint(application);
+      if (ticketStore().latest(fingerprint) == null) {
         Question question = application.question();
         add(application, fingerprint, false, partials.lookUp(question.name(), question.type()));
       }
@@ -352,19 +354,19 @@ public final class Tickets implements StateModule<TicketCommand> {
   }
 
   private Issued issue(TicketRequest application, boolean diskNearlyFull) {
-    TicketStore book = book();
+    TicketStore ticketStore = ticketStore();
     Question question = application.question();
     Answer answer = partials.lookUp(question.name(), question.type());
     // The miss was seen in an earlier view, and its reply may have come since.
     boolean missed = question.isMissedBy(answer, replica.island());
-    byte[] fingerprint = book.ids.fingerprint(application);
-    Ticket ticket = book.latest(fingerprint);
+    byte[] fingerprint = ticketStore.ids.fingerprint(application);
+    Ticket ticket = ticketStore.latest(fingerprint);
     if (ticket == null || (ticket.answered() && missed)) {
       if (diskNearlyFull) {
         return denied(
             Refusal.Reason.DISK_FULL, "no new tickets: the gateway's disk is nearly full");
       }
-      if (book.counts.pending(application.address()) >= limitPerAddress) {
+      if (ticketStore.counts.pending(application.address()) >= limitPerAddress) {
         return denied(
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
@@ -374,27 +376,27 @@ public final class Tickets implements StateModule<TicketCommand> {
         return denied(Refusal.Reason.TOO_MANY, full);
       }
       Added added = add(application, fingerprint, ticket != null, answer);
-      return new TicketCommand.Granted(book.ids.id(added.ticket), added.fetch, false);
+      return new TicketCommand.Granted(ticketStore.ids.id(added.ticket), added.fetch, false);
     }
     boolean confirming = answer.status() != Answer.Status.MISS;
     // Before format 4, a client's lookup may always miss where a command's does not.
-    boolean spent = ticket.answered() && replica.format() > 3;
+    boolean spent = ticket.answered();
     return new TicketCommand.Granted(
-        book.ids.id(ticket),
+        ticketStore.ids.id(ticket),
         missed ? partials.want(answer.last(), question.type(), confirming) : null,
         spent);
   }
 
-  private record Added(Ticket ticket, Partials.@Nullable Fetch fetch) {}
+  private record Added(Ticket ticket, @Nullable Fetch fetch) {}
 
   private Added add(TicketRequest application, byte[] fingerprint, boolean renewed, Answer answer) {
-    TicketStore book = book();
+    TicketStore ticketStore = ticketStore();
     Question question = application.question();
-    long era = replica.format() == 1 ? 0 : loaded().eras.forNewTicket();
+    long era = loaded().eras.forNewTicket();
     long stamp = renewed || era == 0 ? replica.epoch() : -era;
     byte[] address = application.address();
-    Turn turn = Turn.of(book.counts.pending(address), book.counts.issuedTo(address));
-    Ticket ticket = book.add(application, fingerprint, renewed, stamp, answer.last());
+    Turn turn = Turn.of(ticketStore.counts.pending(address), ticketStore.counts.issuedTo(address));
+    Ticket ticket = ticketStore.add(application, fingerprint, renewed, stamp, answer.last());
     if (question.isMissedBy(answer, replica.island())) {
       boolean confirming = answer.status() != Answer.Status.MISS;
       return new Added(ticket, partials.want(answer.last(), question.type(), confirming, turn));
@@ -412,7 +414,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     }
     long reserve = nameLimit / RESERVE_DIVISOR;
     return room <= reserve
-            && book().counts.issuedTo(address) >= Math.ceilDiv(reserve, RESERVE_SHARES)
+            && ticketStore().counts.issuedTo(address) >= Math.ceilDiv(reserve, RESERVE_SHARES)
         ? "this island is near its limit of names on demand, and keeps the rest for other addresses"
         : null;
   }
@@ -431,7 +433,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   }
 
   private void hasten(String id) {
-    Ticket ticket = book().find(id);
+    Ticket ticket = ticketStore().find(id);
     if (ticket != null && !ticket.answered()) {
       Answer answer = partials.lookUp(ticket.question().name(), ticket.question().type());
       if (!ticket.question().isMissedBy(answer, replica.island())) {
@@ -450,8 +452,8 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   private void expire() {
     long before = expiresBefore(replica.elapsed());
-    for (int i = 0; i < EXPIRE_AT_ONCE && book().keepsAnswerBefore(before); i++) {
-      book().discardOldestAnswer();
+    for (int i = 0; i < EXPIRE_AT_ONCE && ticketStore().keepsAnswerBefore(before); i++) {
+      ticketStore().discardOldestAnswer();
     }
   }
 
@@ -462,9 +464,9 @@ public final class Tickets implements StateModule<TicketCommand> {
   }
 
   private void sweep() {
-    Counts counts = book().counts;
+    Counts counts = ticketStore().counts;
     if (counts.isSweepDue(replica.elapsed())) {
-      counts.sweepSlice(replica.elapsed(), book()::holdsAnswer);
+      counts.sweepSlice(replica.elapsed(), ticketStore()::holdsAnswer);
       replica.makeView();
     }
   }
@@ -482,12 +484,12 @@ public final class Tickets implements StateModule<TicketCommand> {
     chore.lead();
     turnover.lead();
     if (!loaded().resolution.isDue()) {
-      List<Name> stuck = audit.step(book());
+      List<Name> stuck = audit.step(ticketStore());
       if (!stuck.isEmpty()) {
         replica.propose(new TicketCommand.Wake(stuck));
       }
-      if (built != null && replica.format() > 2) {
-        refetcher.step(book(), built.get().position());
+      if (built != null) {
+        refetcher.step(ticketStore(), built.get().position());
       }
     }
   }
@@ -497,22 +499,23 @@ public final class Tickets implements StateModule<TicketCommand> {
       return new TicketCommand.Resolve();
     }
     long now = replica.clock().elapsed();
-    if (replica.mayExpire(KEEP_ANSWERED_MS) && book().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
-      return book().keepsAnswerBefore(expiresBefore(now))
+    if (replica.mayExpire(KEEP_ANSWERED_MS)
+        && ticketStore().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
+      return ticketStore().keepsAnswerBefore(expiresBefore(now))
           ? new TicketCommand.Expire()
           : turnover.closing();
     }
-    boolean sweep = replica.format() > 1 && issued > 0 && book().counts.isSweepDue(now);
+    boolean sweep = issued > 0 && ticketStore().counts.isSweepDue(now);
     return sweep ? new TicketCommand.Sweep() : null;
   }
 
   /** Zones may be installed at founding before the tickets are, when nothing can be waiting. */
-  private final class Arrivals implements Partials.Listener, Ledger.Listener {
+  private final class Arrivals implements PartialListener, Ledger.Listener {
     @Override
-    public void arrived(Name name, Partials.Arrival arrival) {
+    public void arrived(Name name, Arrival arrival) {
       loaded().resolution.wake(name, arrival);
       refusals.arrived(name, arrival, replica.elapsed());
-      if (arrival == Partials.Arrival.REPLY) {
+      if (arrival == Arrival.REPLY) {
         refetcher.replied(name);
       }
     }

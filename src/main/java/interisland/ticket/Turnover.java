@@ -3,7 +3,7 @@ package interisland.ticket;
 import interisland.base.health.Refusal;
 import interisland.cluster.raft.Member;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ final class Turnover {
   private record Waiter(Era era, CompletableFuture<Boolean> over) {}
 
   private final Tickets tickets;
-  private final Replica replica;
+  private final StateContext replica;
   private final LeaderTask following;
   private final List<Waiter> waiters = new ArrayList<>();
   private Supplier<List<Member>> voters = List::of;
@@ -40,7 +40,7 @@ final class Turnover {
 
   private boolean isOutdated() {
     Era era = tickets.terms().era();
-    return replica.format() > 1 && (era.epoch() != replica.epoch() || !era.hasVoters(voters.get()));
+    return (era.epoch() != replica.epoch() || !era.hasVoters(voters.get()));
   }
 
   /** Null if the era is closed already. */
@@ -53,9 +53,6 @@ final class Turnover {
 
   /** Ends once the present era is over. */
   CompletableFuture<?> drain() {
-    if (replica.format() == 1) {
-      return CompletableFuture.completedFuture(true);
-    }
     Waiter waiter = new Waiter(tickets.terms().era(), new CompletableFuture<>());
     waiters.add(waiter);
     replica

@@ -12,14 +12,9 @@ final class TableZones implements Zones {
   private final NameTrie<TableZone> zones;
   private final NameTrie<Claim> claims;
   private final Map<String, Long> confirmations;
-  private final boolean seeksParents;
 
-  TableZones(
-      NameTrie<TableZone> zones,
-      NameTrie<Claim> claims,
-      Map<String, Long> confirmations,
-      boolean seeksParents) {
-    this.seeksParents = seeksParents;
+  TableZones(NameTrie<TableZone> zones, NameTrie<Claim> claims, Map<String, Long> confirmations) {
+
     this.zones = zones;
     this.claims = claims;
     this.confirmations = confirmations;
@@ -63,11 +58,6 @@ final class TableZones implements Zones {
       claim = claims.get(name, at, to);
     }
     return claim;
-  }
-
-  @Override
-  public boolean seeksParents() {
-    return seeksParents;
   }
 
   @Override

@@ -74,9 +74,6 @@ public interface ZoneEditor {
 
   void setClaims(List<Claim> claims);
 
-  /** See {@link Zones#seeksParents}. It follows from the format, and is not saved. */
-  void setSeeksParents(boolean seeks);
-
   void setConfirmedAt(String origin, long time);
 
   /**

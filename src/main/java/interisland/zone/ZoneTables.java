@@ -63,7 +63,6 @@ public final class ZoneTables implements ZoneEditor {
   private Map<String, Long> confirmations = new HashMap<>();
   private ZoneChanges changes = new ZoneChanges();
   private boolean confirmationsShared;
-  private boolean seeksParents = true;
   private Consumer<Name> listener = _ -> {};
   private @Nullable TableZones snapshot;
   private Runnable requireOwner = () -> {};
@@ -201,15 +200,6 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
-  public void setSeeksParents(boolean seeks) {
-    requireOwner.run();
-    if (seeks != seeksParents) {
-      seeksParents = seeks;
-      snapshot = null;
-    }
-  }
-
-  @Override
   public void setConfirmedAt(String origin, long time) {
     requireOwner.run();
     if (confirmationsShared) {
@@ -335,7 +325,7 @@ public final class ZoneTables implements ZoneEditor {
         zones = zones.with(apex, zone == null ? null : zone.freeze());
       }
       confirmationsShared = true;
-      snapshot = new TableZones(zones, claims, confirmations, seeksParents);
+      snapshot = new TableZones(zones, claims, confirmations);
     }
     return snapshot;
   }

@@ -46,12 +46,6 @@ public interface Zones {
         && (enclosing == null || enclosing.apex().length() < claim.suffix().length());
   }
 
-  /**
-   * Whether the island asks for a DS set whose zone it has not heard of, as it does from format 4.
-   * Until then no lookup may miss such a set, since nobody would fetch it.
-   */
-  boolean seeksParents();
-
   /** In an order that depends only on which zones there are. */
   Collection<Zone> all();
 

@@ -49,7 +49,7 @@ final class Agreement {
 
   private void searchRows(Machine machine) {
     IslandState state = machine.gateway().island().state();
-    Set<String> rows = state.format() > 3 ? PartialRows.outlived(state) : Set.of();
+    Set<String> rows = PartialRows.outlived(state);
     referee.require(
         rows.isEmpty(), Invariant.NO_ROW_OUTLIVES_ITS_ZONE, () -> machine + " keeps " + rows);
   }

@@ -27,7 +27,7 @@ final class Continuity implements Ledger.Listener {
     /** Zones of which an operator has ordered a full copy. */
     final Set<Name> refilled = new HashSet<>();
 
-    private final Map<Replica, Long> reached = new HashMap<>();
+    private final Map<StateContext, Long> reached = new HashMap<>();
     private final Map<Log, Step> furthest = new HashMap<>();
     private final List<Loss> losses = new ArrayList<>();
 
@@ -36,7 +36,7 @@ final class Continuity implements Ledger.Listener {
       losses.add(new Loss(affects, new HashSet<>()));
     }
 
-    private boolean excuses(Replica replica, String origin) {
+    private boolean excuses(StateContext replica, String origin) {
       for (Loss loss : losses) {
         if (loss.affects.test(replica.log.island, origin) && loss.spent.add(replica)) {
           return true;
@@ -48,9 +48,9 @@ final class Continuity implements Ledger.Listener {
 
   private record Log(String island, long epoch) {}
 
-  private record Replica(Log log, Name apex) {}
+  private record StateContext(Log log, Name apex) {}
 
-  private record Loss(BiPredicate<String, String> affects, Set<Replica> spent) {}
+  private record Loss(BiPredicate<String, String> affects, Set<StateContext> spent) {}
 
   private record Step(long position, Life life) {}
 
@@ -73,7 +73,7 @@ final class Continuity implements Ledger.Listener {
       // A replica that was seeded or restored starts from what it holds.
       for (Zone zone : island.state().zones().snapshot().all()) {
         if (zone.whole() && zone.soa() != null && model.has(zone.apex())) {
-          notes.reached.putIfAbsent(new Replica(log(), zone.apex()), zone.head().sequence());
+          notes.reached.putIfAbsent(new StateContext(log(), zone.apex()), zone.head().sequence());
         }
       }
     }
@@ -83,7 +83,7 @@ final class Continuity implements Ledger.Listener {
   public void committed(Name apex, Head before, Ledger.Owners owners) {
     if (model.has(apex) && isFirstToApply()) {
       Zone zone = requireNonNull(island.state().zones().snapshot().get(apex));
-      notes.reached.put(new Replica(log(), apex), zone.head().sequence());
+      notes.reached.put(new StateContext(log(), apex), zone.head().sequence());
     }
   }
 
@@ -95,7 +95,7 @@ final class Continuity implements Ledger.Listener {
   }
 
   private void judge(Name apex, @Nullable Zone copy) {
-    Replica replica = new Replica(log(), apex);
+    StateContext replica = new StateContext(log(), apex);
     if (copy == null || !copy.whole()) {
       notes.reached.remove(replica);
       referee.require(

@@ -313,7 +313,7 @@ class LostStateTest {
 
   private NeighbourStatus hopToRelay() {
     return world
-        .await(first(world, "earth").gateway().island().post().status())
+        .await(first(world, "earth").gateway().island().transport().status())
         .neighbours()
         .stream()
         .filter(each -> each.neighbour().equals("orbiter"))

@@ -72,7 +72,7 @@ public final class Machine {
     Executor background = task -> slow.schedule(world.random.nextInt(BACKGROUND_DELAY_MS), task);
     Alarms alarms = new Alarms();
     Disk mortal = new MortalDisk(realFiles == null ? disk : realFiles, life, this::beforeWrite);
-    var around =
+    var environment =
         new Environment(
             raft,
             state,
@@ -101,7 +101,11 @@ public final class Machine {
     var identity = new Gateway.Identity(site.name(), member, site.members(), site.secret, PRIVATE);
     running =
         new Running(
-            life, new Gateway(identity, around, ports, world.checkpoints), alarms, fence, link);
+            life,
+            new Gateway(identity, environment, ports, world.checkpoints),
+            alarms,
+            fence,
+            link);
     paused = false;
     writesLeft = 0;
     world.starting.accept(this);
@@ -185,7 +189,7 @@ public final class Machine {
   void hearLink(byte[] datagram) {
     Running now = running;
     if (now != null) {
-      now.link.execute(() -> now.gateway.island().post().receive(datagram));
+      now.link.execute(() -> now.gateway.island().transport().receive(datagram));
     }
   }
 

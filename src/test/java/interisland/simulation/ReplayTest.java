@@ -111,7 +111,6 @@ class ReplayTest {
     cutOffMars();
     world.site("earth").restore(backup, world.site("earth").machines(), 1000);
     replay();
-    assertThat(gateway("earth").island().state().format()).isEqualTo(4);
     return fragmentsRead();
   }
 
@@ -137,7 +136,7 @@ class ReplayTest {
   }
 
   private long fragmentsRead() {
-    return world.await(gateway("earth").island().post().status()).destinations().stream()
+    return world.await(gateway("earth").island().transport().status()).destinations().stream()
         .filter(each -> each.island().equals("mars"))
         .mapToLong(TransportStatus.Destination::receivedFragments)
         .sum();

@@ -39,14 +39,14 @@ import org.xbill.DNS.Type;
 final class SideZones {
   static final Requester HOST = new Requester(InetAddress.ofLiteral("10.0.0.3"), null);
 
-  private record Replica(Site site, Name apex) {}
+  private record StateContext(Site site, Name apex) {}
 
   final World world;
   final Referee referee;
   final RandomGenerator random;
   private final Trial trial;
-  private final Map<Replica, Integer> shown = new HashMap<>();
-  private final Set<Replica> rewound = new HashSet<>();
+  private final Map<StateContext, Integer> shown = new HashMap<>();
+  private final Set<StateContext> rewound = new HashSet<>();
   private int addresses;
 
   SideZones(Trial trial, RandomGenerator random) {
@@ -165,7 +165,7 @@ final class SideZones {
 
   /** No serial may be older than one that was shown before the lookup began (P2). */
   void ask(Machine machine, Name name, Consumer<Answer> then) {
-    Map<Replica, Integer> before = Map.copyOf(shown);
+    Map<StateContext, Integer> before = Map.copyOf(shown);
     referee.expect(
         machine,
         machine.gateway().fence().read(),
@@ -181,8 +181,8 @@ final class SideZones {
         });
   }
 
-  private void judge(Machine machine, Answer.Source source, Map<Replica, Integer> before) {
-    Replica replica = new Replica(machine.site, source.zone().apex());
+  private void judge(Machine machine, Answer.Source source, Map<StateContext, Integer> before) {
+    StateContext replica = new StateContext(machine.site, source.zone().apex());
     int last = before.getOrDefault(replica, source.serial());
     referee.require(
         source.serial() - last >= 0 || rewound.contains(replica) || hasRestored(),
@@ -198,7 +198,7 @@ final class SideZones {
           .map(island -> island.state().view().zones().get(apex))
           .filter(zone -> zone.info().barred())
           .isPresent()) {
-        rewound.add(new Replica(site, apex));
+        rewound.add(new StateContext(site, apex));
         order(site, new Rewind(List.of(new ZonePattern(apex))));
       }
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.cluster.state.Formats;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -20,7 +19,6 @@ import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -102,40 +100,6 @@ class SilentHubTest {
         .extracting(FeedStatus.Downstream::island)
         .containsExactly("hub");
     assertThat(world.machines().flatMap(machine -> machine.alarms().active().stream())).isEmpty();
-  }
-
-  @Test
-  void aHubInFormat3IsGoneRoundOnlyAfterSixHours() {
-    Blueprint blueprint = blueprint(true, Hours.ALWAYS);
-    var hub = blueprint.islands.get(1);
-    blueprint.islands.set(
-        1, new Blueprint.Island("hub", 3, hub.suffixes(), hub.zones(), hub.replicate(), true));
-    world = new World(blueprint, 1).start();
-    runHours(2);
-    // With a member away, the hub cannot leave format 3 again.
-    List<Machine> machines = world.site("hub").machines();
-    machines.getLast().kill();
-    runHours(3);
-    machines.subList(0, 2).forEach(each -> Formats.lower(each.gateway().island().state(), 3));
-    runHours(1);
-    // A restore makes the outpost forget the format that it has heard.
-    Site outpost = world.site("outpost");
-    Path backup;
-    try (var pinned =
-        world.await(outpost.machines().getFirst().gateway().cluster().pinCheckpoint())) {
-      backup = Operator.copy(pinned.folder());
-    }
-    outpost.restore(backup, outpost.machines(), 1000);
-    runHours(3);
-    assertThat(island("outpost").post().format("hub")).isEqualTo(3);
-
-    world.space().cutOff("hub", true);
-    add("first");
-    runHours(5);
-    assertThat(upstream()).isEqualTo("hub");
-    runHours(5);
-    assertThat(upstream()).isEqualTo("earth");
-    assertThat(sequence("outpost")).isEqualTo(1);
   }
 
   @Test

@@ -218,7 +218,7 @@ final class Trial {
           .map(leader -> leader.gateway().island())
           .ifPresent(
               island -> {
-                var post = island.post().status();
+                var post = island.transport().status();
                 out.append("\n").append(site.name()).append(": ").append(island.feeds().status());
 
                 try {

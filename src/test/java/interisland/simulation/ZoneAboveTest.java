@@ -133,7 +133,6 @@ class ZoneAboveTest {
         .isEqualTo(childHasItsZone ? Status.NODATA : Status.REFUSED);
 
     world.run(5000);
-    assertThat(state.format()).isEqualTo(4);
     assertThat(lookUp("mars", CHILD, Type.DS).status()).isEqualTo(Status.MISS);
   }
 

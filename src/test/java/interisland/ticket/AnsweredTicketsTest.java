@@ -241,7 +241,7 @@ class AnsweredTicketsTest {
   }
 
   private void restore(long epoch) {
-    mars.replica.entry(() -> mars.tickets.book().counts.numbers.restored(epoch));
+    mars.replica.entry(() -> mars.tickets.ticketStore().counts.numbers.restored(epoch));
   }
 
   private List<String> read(long after) {
@@ -285,8 +285,8 @@ class AnsweredTicketsTest {
     answer(2);
     mars.replica.entry(
         () -> {
-          mars.tickets.book().discardOldestAnswer();
-          mars.tickets.book().discardOldestAnswer();
+          mars.tickets.ticketStore().discardOldestAnswer();
+          mars.tickets.ticketStore().discardOldestAnswer();
         });
     restore(2);
     answer(3);

@@ -70,7 +70,7 @@ public final class Island implements ZoneLists {
   public final LocalReplica replica;
   public final ZoneTables zones = new ZoneTables();
   public final StoredLedger ledger;
-  public final MemoryTransport post;
+  public final MemoryTransport transport;
   public final Partials partials;
   public final Tickets tickets;
   public final TicketIssuer desk;
@@ -91,8 +91,8 @@ public final class Island implements ZoneLists {
     this.name = name;
     replica = new LocalReplica(name, store, zones, world.scheduler, world.clock);
     ledger = new StoredLedger(replica.state.store(), zones);
-    post = world.network.join(replica);
-    partials = replica.state.add(new Partials(replica.state, ledger, post, this));
+    transport = world.network.join(replica);
+    partials = replica.state.add(new Partials(replica.state, ledger, transport, this));
     tickets = replica.state.add(new Tickets(replica.state, ledger, partials));
     tickets.found(name.getBytes(UTF_8), Tickets.DEFAULT_LIMIT_PER_ADDRESS);
     partials.start();

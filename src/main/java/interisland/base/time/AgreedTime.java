@@ -37,7 +37,7 @@ public record AgreedTime(
     return new AgreedTime(elapsed, 0, 0, elapsed, new TreeMap<>());
   }
 
-  public AgreedTime after(Reading reading, List<String> voters, int format) {
+  public AgreedTime after(Reading reading, List<String> voters) {
     if (reading.elapsed < elapsed - reading.tolerance) {
       return this;
     }
@@ -46,13 +46,12 @@ public record AgreedTime(
     NavigableMap<String, Long> known = leaps ? new TreeMap<>() : new TreeMap<>(clocks);
     known.put(reading.node, reading.offset);
     known.keySet().retainAll(voters);
-    long held = leaps ? afterLeap(reading, format) : offset;
+    long held = leaps ? afterLeap(reading) : offset;
     long reached = reachedByMajority(known, voters).orElse(held);
     // What a leap gives back was counted twice, however long it has stood.
-    long lowest = format > 3 ? Math.min(floor, held) : floor;
-    long next =
-        Math.max(lowest, format > 3 ? Math.max(reached, stays(held, known, voters)) : reached);
-    if (format > 3 && next > offset) {
+    long lowest = Math.min(floor, held);
+    long next = Math.max(lowest, Math.max(reached, stays(held, known, voters)));
+    if (next > offset) {
       // An absent gateway's offset is from before this time passed. One that runs reports again.
       known.values().removeIf(clock -> clock < next - reading.tolerance);
     }
@@ -66,10 +65,7 @@ public record AgreedTime(
    * The offset gives back what stood in for a leap, which is at most the leap. It is nothing if the
    * gateway has reported since the offset rose, as it had then seen no time that the others missed.
    */
-  private long afterLeap(Reading reading, int format) {
-    if (format < 4) {
-      return Math.min(offset, reading.offset);
-    }
+  private long afterLeap(Reading reading) {
     return clocks.containsKey(reading.node)
         ? offset
         : Math.clamp(reading.offset, offset - (reading.elapsed - elapsed), offset);

@@ -53,7 +53,7 @@ final class Applier {
   private static final int ENTRY_OVERHEAD = 256;
 
   private final DataFolder data;
-  private final Environment around;
+  private final Environment environment;
   private final CheckpointPolicy policy;
   private final ReplicatedState state;
   private final Proposer proposer;
@@ -89,7 +89,7 @@ final class Applier {
 
   Applier(
       DataFolder data,
-      Environment around,
+      Environment environment,
       CheckpointPolicy policy,
       ReplicatedState state,
       Proposer proposer,
@@ -98,7 +98,7 @@ final class Applier {
       Witnesses witnesses,
       Listener listener) {
     this.data = data;
-    this.around = around;
+    this.environment = environment;
     this.policy = policy;
     this.state = state;
     this.proposer = proposer;
@@ -106,9 +106,9 @@ final class Applier {
     this.comparer = comparer;
     this.witnesses = witnesses;
     this.listener = listener;
-    effects = new EffectLog(data.effects(), around);
+    effects = new EffectLog(data.effects(), environment);
     stretches = new Stretches(state, effects);
-    restUntilNanos = around.state().nanos();
+    restUntilNanos = environment.state().nanos();
   }
 
   long applied() {
@@ -128,7 +128,7 @@ final class Applier {
     newestLog = source;
     committed = 0;
     published(checkpoint);
-    around
+    environment
         .state()
         .execute(
             () -> {
@@ -189,7 +189,7 @@ final class Applier {
 
   /** From the raft loop: goes back to a checkpoint, and applies the log from there once more. */
   void reapply(PinnedCheckpoint pin) {
-    around
+    environment
         .state()
         .execute(
             () -> {
@@ -214,7 +214,7 @@ final class Applier {
 
   /** Has a checkpoint written at or past a position. Any thread may call. */
   void requestCheckpoint(long position) {
-    around
+    environment
         .state()
         .execute(
             () -> {
@@ -256,12 +256,12 @@ final class Applier {
 
   /** Whichever thread meets damage in the store, the node goes back to its checkpoint. */
   private void damaged(DamagedException damage) {
-    around.state().execute(() -> giveUpState(requireNonNull(log), damage));
+    environment.state().execute(() -> giveUpState(requireNonNull(log), damage));
   }
 
   private void giveUpState(LogStore source, UncheckedIOException cause) {
     sound = false;
-    around.raft().execute(() -> listener.failed(source, cause));
+    environment.raft().execute(() -> listener.failed(source, cause));
   }
 
   /** Until the node has first returned, it goes on from a checkpoint by effects. */
@@ -276,8 +276,8 @@ final class Applier {
       returning =
           new Return(
               state.cluster(),
-              around.state()::nanos,
-              after -> around.raft().execute(() -> listener.wantsEffects(after)));
+              environment.state()::nanos,
+              after -> environment.raft().execute(() -> listener.wantsEffects(after)));
       LOG.info("at {} by its own effects", applied);
     }
   }
@@ -304,7 +304,7 @@ final class Applier {
       returned = true;
       proposer.restored(state.mark().voters());
       // Its code is yet to be compiled, and it has lookups to answer.
-      restUntilNanos = around.state().nanos() + Math.min(dueNanos(), unsavedNanos());
+      restUntilNanos = environment.state().nanos() + Math.min(dueNanos(), unsavedNanos());
       watchForLull();
     }
     return returned || way.hasGapAfter(applied);
@@ -312,7 +312,7 @@ final class Applier {
 
   private void wake() {
     if (!stepDue.getAndSet(true)) {
-      around.state().execute(this::step);
+      environment.state().execute(this::step);
     }
   }
 
@@ -354,17 +354,17 @@ final class Applier {
       }
       return entry;
     } catch (UncheckedIOException | MalformedException e) {
-      around.raft().execute(() -> listener.failed(source, e));
+      environment.raft().execute(() -> listener.failed(source, e));
       return null;
     }
   }
 
   private void advance(LogStore source, LogRecord entry, long limit) {
-    long start = around.state().nanos();
+    long start = environment.state().nanos();
     switch (failures.rule(source, entry.position(), limit, state.mark().voters())) {
       case WAIT -> {
         awaitingRuling = true;
-        around
+        environment
             .state()
             .schedule(
                 RULING_MS,
@@ -378,7 +378,6 @@ final class Applier {
         wanted = Math.max(wanted, applied);
       }
       case APPLY -> {
-        int format = state.format();
         ReplicatedState.Outcome outcome;
         try {
           outcome = state.apply(entry);
@@ -391,9 +390,6 @@ final class Applier {
           return;
         }
         passed(entry, outcome, start);
-        if (state.format() != format) {
-          wanted = Math.max(wanted, applied); // so that an earlier version refuses the folder
-        }
       }
     }
   }
@@ -401,7 +397,7 @@ final class Applier {
   private void passed(LogRecord entry, ReplicatedState.Outcome outcome, long start) {
     applied = entry.position();
     bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
-    stretches.applied(around.state().nanos() - start);
+    stretches.applied(environment.state().nanos() - start);
     watchForLull();
     failures.applied(applied, outcome);
     witnesses.applied();
@@ -431,7 +427,9 @@ final class Applier {
     }
     boolean large = bytesSinceCheckpoint >= policy.logBytes() || unsavedNanos() >= dueNanos();
     return (wanted > checkpointed && applied >= wanted)
-        || ((large || lull || failed) && returned && around.state().nanos() - restUntilNanos >= 0);
+        || ((large || lull || failed)
+            && returned
+            && environment.state().nanos() - restUntilNanos >= 0);
   }
 
   private long unsavedNanos() {
@@ -443,7 +441,7 @@ final class Applier {
   }
 
   private void checkpoint() {
-    long start = around.state().nanos();
+    long start = environment.state().nanos();
     long bytes = bytesSinceCheckpoint;
     stretches.end();
     long nanos = stretches.replayNanos();
@@ -453,26 +451,26 @@ final class Applier {
     Supplier<Checkpoint> writer = state.beginCheckpoint(folder, previous, sharesFiles);
     writing = true;
     failed = false;
-    around
+    environment
         .background()
         .execute(
             () -> {
               try {
                 Checkpoint sealed = writer.get();
                 data.twins().renew(sealed, previous);
-                around.raft().execute(() -> listener.checkpointed(sealed, bytes));
-                around
+                environment.raft().execute(() -> listener.checkpointed(sealed, bytes));
+                environment
                     .state()
                     .execute(
                         () -> {
                           checkpointed = Math.max(checkpointed, sealed.position());
                           bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
                           savedReplayNanos = Math.max(savedReplayNanos, nanos);
-                          rest((around.state().nanos() - start) * REST_PER_CHECKPOINT);
+                          rest((environment.state().nanos() - start) * REST_PER_CHECKPOINT);
                         });
               } catch (UncheckedIOException e) {
 
-                around
+                environment
                     .state()
                     .execute(
                         () -> {
@@ -480,8 +478,8 @@ final class Applier {
                           failed = true;
                           rest(RETRY_NANOS);
                         });
-                around.raft().execute(() -> listener.checkpointFailed(e));
-                data.discard(folder, around.background());
+                environment.raft().execute(() -> listener.checkpointFailed(e));
+                data.discard(folder, environment.background());
                 if (e instanceof DamagedException damage) {
                   damaged(damage);
                 }
@@ -496,7 +494,7 @@ final class Applier {
     }
     watchingForLull = true;
     long before = stretches.replayNanos();
-    around
+    environment
         .state()
         .schedule(
             LULL_MS,
@@ -507,7 +505,7 @@ final class Applier {
                 watchForLull();
               } else if (unsavedNanos() >= least) {
                 lull = true;
-                restUntilNanos = around.state().nanos();
+                restUntilNanos = environment.state().nanos();
                 wake();
               }
             });
@@ -515,8 +513,8 @@ final class Applier {
 
   private void rest(long nanos) {
     writing = false;
-    restUntilNanos = around.state().nanos() + nanos;
+    restUntilNanos = environment.state().nanos() + nanos;
     wake();
-    around.state().schedule(nanos / 1_000_000 + 1, this::wake);
+    environment.state().schedule(nanos / 1_000_000 + 1, this::wake);
   }
 }

@@ -16,7 +16,7 @@ final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   private final DataFolder data;
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
   private final BiConsumer<Checkpoint, Boolean> installer;
   private @Nullable CheckpointFetch fetch;
@@ -28,17 +28,20 @@ final class CatchUp {
 
   /** The installer is given each copy, and whether it is fresh. It may move the copy's folder. */
   CatchUp(
-      DataFolder data, Environment around, Peers peers, BiConsumer<Checkpoint, Boolean> installer) {
+      DataFolder data,
+      Environment environment,
+      Peers peers,
+      BiConsumer<Checkpoint, Boolean> installer) {
     this.data = data;
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
     this.installer = installer;
-    retryNanos = around.raft().nanos();
+    retryNanos = environment.raft().nanos();
     nextShortcutNanos = retryNanos;
   }
 
   void from(Member source, PeerMessage.Fetch request) {
-    if (fetch != null || around.raft().nanos() - retryNanos < 0) {
+    if (fetch != null || environment.raft().nanos() - retryNanos < 0) {
       return;
     }
     LOG.info("fetching a checkpoint from {}", source.name());
@@ -46,8 +49,8 @@ final class CatchUp {
     Runnable end =
         () -> {
           fetch = null;
-          nextShortcutNanos = around.raft().nanos() + SHORTCUT_REST_NANOS;
-          data.discard(folder, around.background());
+          nextShortcutNanos = environment.raft().nanos() + SHORTCUT_REST_NANOS;
+          data.discard(folder, environment.background());
         };
     fetch =
         new CheckpointFetch(
@@ -56,7 +59,7 @@ final class CatchUp {
             patienceTicks,
             folder,
             data::newestCheckpoint,
-            around,
+            environment,
             peers,
             copy -> {
               patienceTicks = LEAST_PATIENCE_TICKS;
@@ -68,14 +71,14 @@ final class CatchUp {
               if (why.equals(CheckpointFetch.SILENT)) {
                 patienceTicks = Math.min(2 * patienceTicks, MOST_PATIENCE_TICKS);
               }
-              retryNanos = around.raft().nanos() + RETRY_NANOS;
+              retryNanos = environment.raft().nanos() + RETRY_NANOS;
               end.run();
             });
   }
 
   /** Not soon after a copy: a busy leader always has a later one, and the node would never join. */
   boolean wantsShortcut() {
-    return fetch == null && around.raft().nanos() - nextShortcutNanos >= 0;
+    return fetch == null && environment.raft().nanos() - nextShortcutNanos >= 0;
   }
 
   boolean isFetching() {

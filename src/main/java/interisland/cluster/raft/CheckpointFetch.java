@@ -38,7 +38,7 @@ final class CheckpointFetch {
   private final PeerMessage.Fetch request;
   private final int patienceTicks;
   private final Path folder;
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
   private final Consumer<Checkpoint> copied;
   private final Consumer<String> failed;
@@ -64,7 +64,7 @@ final class CheckpointFetch {
       int patienceTicks,
       Path folder,
       Supplier<Checkpoint> own,
-      Environment around,
+      Environment environment,
       Peers peers,
       Consumer<Checkpoint> copied,
       Consumer<String> failed) {
@@ -74,7 +74,7 @@ final class CheckpointFetch {
     this.request = request;
     this.patienceTicks = patienceTicks;
     this.folder = folder;
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
     this.own = own;
     peers.send(source, request);
@@ -85,7 +85,7 @@ final class CheckpointFetch {
       return;
     }
     manifest = offer.manifest();
-    if (manifest.bytes() > around.disk().freeBytes()) {
+    if (manifest.bytes() > environment.disk().freeBytes()) {
       fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
     } else {
       silentTicks = 0;
@@ -116,7 +116,7 @@ final class CheckpointFetch {
           write(file, read.offset(), chunk.bytes());
           if ((read.offset() + CHUNK_BYTES) % SYNC_BYTES == 0
               || chunk.bytes().length < CHUNK_BYTES) {
-            around.disk().sync(file);
+            environment.disk().sync(file);
           }
         },
         () -> advance(contents));
@@ -170,7 +170,7 @@ final class CheckpointFetch {
     }
     if (awaited.isEmpty() && working == 0) {
       Checkpoint copy = new Checkpoint(folder, contents);
-      inBackground(() -> copy.adopt(around.disk()), () -> copied.accept(copy));
+      inBackground(() -> copy.adopt(environment.disk()), () -> copied.accept(copy));
     }
   }
 
@@ -184,7 +184,7 @@ final class CheckpointFetch {
 
   private void inBackground(Runnable work, Runnable then) {
     working++;
-    around
+    environment
         .background()
         .execute(
             () -> {
@@ -204,7 +204,7 @@ final class CheckpointFetch {
   }
 
   private void worked(Runnable then) {
-    around
+    environment
         .raft()
         .execute(
             () -> {

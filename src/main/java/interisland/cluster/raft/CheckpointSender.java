@@ -31,7 +31,7 @@ final class CheckpointSender {
     }
   }
 
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
   private final Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner;
   private final Runnable doubted;
@@ -42,11 +42,11 @@ final class CheckpointSender {
    * @param doubted told when a copy went wrong, which either node's disk may have caused
    */
   CheckpointSender(
-      Environment around,
+      Environment environment,
       Peers peers,
       Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner,
       Runnable doubted) {
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
     this.pinner = pinner;
     this.doubted = doubted;
@@ -60,7 +60,7 @@ final class CheckpointSender {
     }
     end(from);
     Transfer transfer = new Transfer(fetch.transfer());
-    transfer.usedNanos = around.raft().nanos();
+    transfer.usedNanos = environment.raft().nanos();
     transfers.put(from, transfer);
     var _ =
         pinner
@@ -93,7 +93,7 @@ final class CheckpointSender {
     Path path = transfer.pin.folder().resolve(file.path());
     transfer.reading++;
     int length = (int) Math.min(CheckpointFetch.CHUNK_BYTES, file.size() - read.offset());
-    around
+    environment
         .background()
         .execute(
             () -> {
@@ -101,7 +101,7 @@ final class CheckpointSender {
                 byte[] bytes = new byte[length];
                 in.skipNBytes(read.offset());
                 new DataInputStream(in).readFully(bytes);
-                around
+                environment
                     .raft()
                     .execute(
                         () -> {
@@ -109,7 +109,7 @@ final class CheckpointSender {
                           peers.send(from, new PeerMessage.Chunk(read, bytes));
                         });
               } catch (IOException e) {
-                around.raft().execute(() -> unsound(from, read.transfer()));
+                environment.raft().execute(() -> unsound(from, read.transfer()));
               }
             });
   }
@@ -123,7 +123,8 @@ final class CheckpointSender {
 
   void tick() {
     for (Member member : List.copyOf(transfers.keySet())) {
-      if (around.raft().nanos() - requireNonNull(transfers.get(member)).usedNanos > LEASE_NANOS) {
+      if (environment.raft().nanos() - requireNonNull(transfers.get(member)).usedNanos
+          > LEASE_NANOS) {
         end(member);
       }
     }
@@ -144,7 +145,7 @@ final class CheckpointSender {
     if (transfer == null || transfer.id != id) {
       return null;
     }
-    transfer.usedNanos = around.raft().nanos();
+    transfer.usedNanos = environment.raft().nanos();
     return transfer;
   }
 

@@ -30,16 +30,16 @@ final class CheckpointStore {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
 
   private final DataFolder data;
-  private final Environment around;
+  private final Environment environment;
   private final List<Checkpoint> pins = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deque<Stretch> stretches = new ArrayDeque<>();
   private @Nullable Checkpoint newest;
   private boolean spareAllowed = true;
 
-  CheckpointStore(DataFolder data, Environment around) {
+  CheckpointStore(DataFolder data, Environment environment) {
     this.data = data;
-    this.around = around;
+    this.environment = environment;
   }
 
   long position() {
@@ -117,7 +117,7 @@ final class CheckpointStore {
     return new PinnedCheckpoint(
         checkpoint,
         () ->
-            around
+            environment
                 .raft()
                 .execute(
                     () -> {
@@ -154,6 +154,6 @@ final class CheckpointStore {
   private void discard(Path folder) {
     Path bin = data.newScratch("old");
     Folders.move(folder, bin.resolve("checkpoint"));
-    data.discard(bin, around.background());
+    data.discard(bin, environment.background());
   }
 }

@@ -23,7 +23,7 @@ public final class ClusterNode implements ReplicatedLog {
 
   private final Member self;
   private final List<Member> seeds;
-  private final Environment around;
+  private final Environment environment;
   private final CheckpointPolicy policy;
   private final SwappableStore store = new SwappableStore();
   private final Proposer proposer;
@@ -38,16 +38,17 @@ public final class ClusterNode implements ReplicatedLog {
    *
    * @param seeds the members in the config, through whom an empty node finds its island
    */
-  public ClusterNode(Member self, List<Member> seeds, Environment around, CheckpointPolicy policy) {
+  public ClusterNode(
+      Member self, List<Member> seeds, Environment environment, CheckpointPolicy policy) {
     this.self = self;
     this.seeds = List.copyOf(seeds);
-    this.around = around;
+    this.environment = environment;
     this.policy = policy;
-    seed = around.random().nextLong();
+    seed = environment.random().nextLong();
     proposer =
         new Proposer(
             self,
-            around,
+            environment,
             this::toLeader,
             new Proposer.Progress() {
               @Override
@@ -83,19 +84,19 @@ public final class ClusterNode implements ReplicatedLog {
    */
   public void start(
       ReplicatedMachine machine, Supplier<CompletableFuture<List<Member>>> shownVoters) {
-    store.confineTo(around.state());
-    DataFolder data = new DataFolder(around.disk());
+    store.confineTo(environment.state());
+    DataFolder data = new DataFolder(environment.disk());
     ReplicatedState state = new ReplicatedState(data, store, machine);
     FailedEntries failures =
         new FailedEntries(
             self,
-            around,
+            environment,
             this::giveVerdict,
-            () -> around.raft().execute(() -> started().overruled()));
+            () -> environment.raft().execute(() -> started().overruled()));
     Witnesses witnesses =
         new Witnesses(
             self,
-            around.state(),
+            environment.state(),
             state,
             (to, message) -> started().send(to, message),
             this::hearsMajority);
@@ -103,21 +104,28 @@ public final class ClusterNode implements ReplicatedLog {
         new Participant(
             self,
             seeds,
-            around,
+            environment,
             policy,
             data,
             proposer,
             (comparer, listener) ->
                 new Applier(
-                    data, around, policy, state, proposer, failures, comparer, witnesses, listener),
+                    data,
+                    environment,
+                    policy,
+                    state,
+                    proposer,
+                    failures,
+                    comparer,
+                    witnesses,
+                    listener),
             shownVoters,
             sideJournal,
             withholder,
             stranded,
-            machine::format,
             seed);
     participant = created;
-    around.raft().execute(created::start);
+    environment.raft().execute(created::start);
   }
 
   /**
@@ -200,16 +208,6 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   @Override
-  public List<Member> votersIfAllRead(int format) {
-    ClusterStatus now = status();
-    return now.peers().stream()
-            .filter(peer -> now.voters().contains(peer.member()))
-            .allMatch(peer -> peer.reachable() && peer.reads() >= format)
-        ? now.voters()
-        : List.of();
-  }
-
-  @Override
   public boolean isInDoubt(Keyspace rows) {
     Participant part = participant;
     return part != null && part.dissent().covers(rows);
@@ -243,18 +241,19 @@ public final class ClusterNode implements ReplicatedLog {
   /** A checkpoint that holds all that was committed before this call. */
   public CompletableFuture<PinnedCheckpoint> pinCheckpoint() {
     return onStateLoop(
-        CompletableFuture.completedFuture(true).thenComposeAsync(started()::pin, around.raft()));
+        CompletableFuture.completedFuture(true)
+            .thenComposeAsync(started()::pin, environment.raft()));
   }
 
   /** Has the node check its checkpoint now, and mend it if need be. Any thread may call. */
   public void scrub() {
-    around.raft().execute(started()::scrub);
+    environment.raft().execute(started()::scrub);
   }
 
   /** Leaves the log and closes the stores. A node may as well be killed. */
   public CompletableFuture<Void> close() {
-    return CompletableFuture.runAsync(() -> started().close(), around.raft())
-        .thenRunAsync(store::close, around.state());
+    return CompletableFuture.runAsync(() -> started().close(), environment.raft())
+        .thenRunAsync(store::close, environment.state());
   }
 
   private void toLeader(byte[] operation) {
@@ -286,12 +285,12 @@ public final class ClusterNode implements ReplicatedLog {
   private CompletableFuture<List<Member>> changeMembers(
       @Nullable String leaving, @Nullable Member joining) {
     CompletableFuture<List<Member>> done = new CompletableFuture<>();
-    around.raft().execute(() -> started().changeMembers(leaving, joining, done));
+    environment.raft().execute(() -> started().changeMembers(leaving, joining, done));
     return onStateLoop(done);
   }
 
   private <T> CompletableFuture<T> onStateLoop(CompletableFuture<T> future) {
-    return future.whenCompleteAsync((_, _) -> {}, around.state());
+    return future.whenCompleteAsync((_, _) -> {}, environment.state());
   }
 
   private Participant started() {

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,11 +52,10 @@ final class Comparer {
   private record Own(Mark at, Operation.Compare slice, int turns, StateDigest digest, long nanos) {}
 
   private final Member self;
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
   private final Provenance provenance;
   private final Dissent dissent;
-  private final IntSupplier format;
   private final Consumer<String> astray;
   private final Runnable reapply;
   private final NavigableMap<Long, Comparison> comparisons = new TreeMap<>();
@@ -90,22 +88,20 @@ final class Comparer {
    */
   Comparer(
       Member self,
-      Environment around,
+      Environment environment,
       Peers peers,
       Provenance provenance,
       Dissent dissent,
-      IntSupplier format,
       Consumer<String> astray,
       Runnable reapply) {
     this.reapply = reapply;
     this.self = self;
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
     this.provenance = provenance;
     this.dissent = dissent;
-    this.format = format;
     this.astray = astray;
-    comparedNanos = around.raft().nanos();
+    comparedNanos = environment.raft().nanos();
     nextCheckNanos = comparedNanos;
   }
 
@@ -165,7 +161,7 @@ final class Comparer {
 
   /** For the leader: the entry that is to follow the last one now, if any. */
   Operation.@Nullable Compare due(long applied, long last) {
-    long now = around.raft().nanos();
+    long now = environment.raft().nanos();
     Pace pace = applied - comparedAt < IDLE_ENTRIES ? IDLE : BUSY;
     if (digesting
         || applied <= proposedAfter
@@ -185,23 +181,23 @@ final class Comparer {
       Mark at = state.mark();
       someoneCame = false;
       comparedAt = at.position();
-      comparedNanos = around.state().nanos();
+      comparedNanos = environment.state().nanos();
       Own again = doubted;
       if (!digesting && (again == null || at.position() >= again.at().position())) {
         Supplier<StateDigest> work = state.beginDigest(slice);
         int turns = state.digestTurns();
         digesting = true;
-        around.background().execute(() -> digest(at, slice, turns, work));
+        environment.background().execute(() -> digest(at, slice, turns, work));
       }
     }
   }
 
   private void digest(Mark at, Operation.Compare slice, int turns, Supplier<StateDigest> work) {
-    long start = around.raft().nanos();
+    long start = environment.raft().nanos();
     try {
       StateDigest digest = work.get();
-      Own made = new Own(at, slice, turns, digest, around.raft().nanos() - start);
-      around.raft().execute(() -> tell(made));
+      Own made = new Own(at, slice, turns, digest, environment.raft().nanos() - start);
+      environment.raft().execute(() -> tell(made));
     } catch (UncheckedIOException e) {
       // The store has been replaced, or has reported its damage.
       LOG.debug("no digest at {}", at.position(), e);
@@ -216,7 +212,7 @@ final class Comparer {
     if (first != null
         && first.at().position() == position
         && !first.digest().parts().equals(made.digest().parts())) {
-      NodeAlarm.REAPPLIED.report(around.alarms(), self, position);
+      NodeAlarm.REAPPLIED.report(environment.alarms(), self, position);
     }
     if (position <= ignoredThrough) {
       return;
@@ -232,7 +228,7 @@ final class Comparer {
         .filter(voter -> !voter.equals(self))
         .forEach(voter -> peers.send(voter, message));
     heard(self, message);
-    around.raft().schedule(DISPUTE_MS, () -> judge(position, true));
+    environment.raft().schedule(DISPUTE_MS, () -> judge(position, true));
   }
 
   void heard(Member from, PeerMessage.Digest digest) {
@@ -277,7 +273,7 @@ final class Comparer {
         } else if (late && !disputed) {
           disputed = true;
           NodeAlarm.MEMBERS_DIFFER.raise(
-              around.alarms(), self, String.join(", ", new TreeSet<>(held)));
+              environment.alarms(), self, String.join(", ", new TreeSet<>(held)));
         }
       }
       case DISPUTED, COPIES_DECIDE -> {
@@ -288,7 +284,7 @@ final class Comparer {
           checkSelf(position);
         }
         if (late) {
-          NodeAlarm.MEMBERS_DIFFER.raise(around.alarms(), self, detail);
+          NodeAlarm.MEMBERS_DIFFER.raise(environment.alarms(), self, detail);
           boolean settles =
               finding == Comparison.Finding.DISPUTED && comparison.canBreakTie(own.at().voters());
           if (!settles && !comparison.differences().contains(StateDigest.MACHINE)) {
@@ -311,7 +307,7 @@ final class Comparer {
                 || (comparison.hasSpoken(member) && (outvoted || !differing.containsKey(member))));
     boolean open =
         finding == Comparison.Finding.DISPUTED || finding == Comparison.Finding.COPIES_DECIDE;
-    if (open && late && format.getAsInt() > 3) {
+    if (open && late) {
       differing.keySet().removeIf(this::hasYielded);
       dissent.add(differing);
     }
@@ -320,24 +316,24 @@ final class Comparer {
   /** Where votes cannot say who is wrong, the zones' own hashes may. */
   private void checkSelf(long position) {
     ReplicatedState checked = state;
-    long start = around.raft().nanos();
+    long start = environment.raft().nanos();
     if (checked == null || checking || start - nextCheckNanos < 0) {
       return;
     }
     checking = true;
     var _ =
-        CompletableFuture.supplyAsync(checked::beginSelfCheck, around.state())
-            .thenApplyAsync(BooleanSupplier::getAsBoolean, around.background())
+        CompletableFuture.supplyAsync(checked::beginSelfCheck, environment.state())
+            .thenApplyAsync(BooleanSupplier::getAsBoolean, environment.background())
             .whenCompleteAsync(
                 (sound, _) -> {
-                  long now = around.raft().nanos();
+                  long now = environment.raft().nanos();
                   checking = false;
                   nextCheckNanos = now + (now - start) * REST_PER_CHECK;
                   if (Boolean.FALSE.equals(sound) && position > ignoredThrough) {
                     goAstray("does not fit its zones' own hashes after log entry " + position);
                   }
                 },
-                around.raft());
+                environment.raft());
   }
 
   /** The store has no hashes of its own, but a fault seldom strikes twice in the same way. */
@@ -358,6 +354,6 @@ final class Comparer {
     disputed = false;
     dissent.drop(_ -> true);
     dissent.giveBack(_ -> true);
-    NodeAlarm.MEMBERS_DIFFER.clear(around.alarms(), self);
+    NodeAlarm.MEMBERS_DIFFER.clear(environment.alarms(), self);
   }
 }

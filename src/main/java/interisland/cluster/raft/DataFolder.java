@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /** The layout of a gateway's data folder, and each step that changes it, safe against a crash. */
 final class DataFolder {
+  /** Clients are refused below this, plus room for two checkpoints. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
   /** A log and the checkpoint that it follows. */
   record Contents(LogStore log, Checkpoint checkpoint) {}
 
@@ -407,5 +410,10 @@ final class DataFolder {
 
   private Path refuted() {
     return Stamp.folder(disk).resolve("refuted");
+  }
+
+  /** The free space below which a disk is nearly full. */
+  static long reserve(long checkpointBytesToWrite) {
+    return RESERVE_BYTES + 2 * checkpointBytesToWrite;
   }
 }

@@ -36,7 +36,7 @@ final class EffectLog {
   private static final Logger LOG = LoggerFactory.getLogger(EffectLog.class);
 
   private final Path folder;
-  private final Environment around;
+  private final Environment environment;
 
   /** For each file, what its stretches would cost a returning node, as bytes of effects. */
   private final NavigableMap<Long, Long> weights = new ConcurrentSkipListMap<>();
@@ -47,9 +47,9 @@ final class EffectLog {
   private volatile long keptAfter;
   private volatile long keptBytes = Long.MAX_VALUE;
 
-  EffectLog(Path folder, Environment around) {
+  EffectLog(Path folder, Environment environment) {
     this.folder = folder;
-    this.around = around;
+    this.environment = environment;
   }
 
   /** Finds what the folder holds. What is added next starts a new file. */
@@ -144,7 +144,7 @@ final class EffectLog {
     while (weights.headMap(keptAfter, true).size() > 1
         && sum(weights.tailMap(weights.firstKey(), false)) >= keptBytes) {
       Path oldest = file(weights.pollFirstEntry().getKey());
-      around.background().execute(() -> quietly(() -> Folders.delete(oldest)));
+      environment.background().execute(() -> quietly(() -> Folders.delete(oldest)));
     }
   }
 
@@ -161,7 +161,9 @@ final class EffectLog {
       List<Path> paths = List.copyOf(unsynced);
       unsynced.clear();
       unsyncedBytes = 0;
-      around.background().execute(() -> quietly(() -> paths.forEach(around.disk()::sync)));
+      environment
+          .background()
+          .execute(() -> quietly(() -> paths.forEach(environment.disk()::sync)));
     }
   }
 

@@ -45,7 +45,7 @@ final class FailedEntries {
   }
 
   private final Member self;
-  private final Environment around;
+  private final Environment environment;
   private final Consumer<Verdict> toLog;
   private final Runnable overruled;
   private final Map<Long, Case> cases = new HashMap<>();
@@ -53,9 +53,9 @@ final class FailedEntries {
   private long lastSkipped;
 
   /** {@code overruled} is told if the island skipped an entry that this node had applied. */
-  FailedEntries(Member self, Environment around, Consumer<Verdict> toLog, Runnable overruled) {
+  FailedEntries(Member self, Environment environment, Consumer<Verdict> toLog, Runnable overruled) {
     this.self = self;
-    this.around = around;
+    this.environment = environment;
     this.toLog = toLog;
     this.overruled = overruled;
   }
@@ -102,7 +102,7 @@ final class FailedEntries {
         });
     Ruling ruling = open.tally.ruling();
     NodeAlarm.ENTRY_FAILED.set(
-        ruling == Ruling.WAIT, around.alarms(), self, position + " (" + open.cause + ")");
+        ruling == Ruling.WAIT, environment.alarms(), self, position + " (" + open.cause + ")");
     if (ruling == Ruling.SKIP) {
       reportSkip(position, open.cause);
     } else if (ruling == Ruling.WAIT && open.mayGiveUp && voters.contains(self)) {
@@ -132,19 +132,19 @@ final class FailedEntries {
 
   private void reportSkip(long position, String cause) {
     lastSkipped = position;
-    NodeAlarm.ENTRY_SKIPPED.raise(around.alarms(), self, position + " (" + cause + ")");
-    around
+    NodeAlarm.ENTRY_SKIPPED.raise(environment.alarms(), self, position + " (" + cause + ")");
+    environment
         .state()
         .schedule(
             ALARM_MS,
             () -> {
               if (lastSkipped == position) {
-                NodeAlarm.ENTRY_SKIPPED.clear(around.alarms(), self);
+                NodeAlarm.ENTRY_SKIPPED.clear(environment.alarms(), self);
               }
             });
   }
 
   private long nanos() {
-    return around.state().nanos();
+    return environment.state().nanos();
   }
 }

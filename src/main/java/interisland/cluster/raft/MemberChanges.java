@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,6 @@ final class MemberChanges {
   private final Loop loop;
   private @Nullable Order order;
   private final Supplier<CompletableFuture<List<Member>>> shownVoters;
-  private final IntSupplier format;
   private final RandomGenerator random;
 
   /** On the leader: the latest request of each asker. */
@@ -89,9 +87,7 @@ final class MemberChanges {
       Loop loop,
       RandomGenerator random,
       Consumer<PeerMessage> toLeader,
-      Supplier<CompletableFuture<List<Member>>> shownVoters,
-      IntSupplier format) {
-    this.format = format;
+      Supplier<CompletableFuture<List<Member>>> shownVoters) {
     this.loop = loop;
     this.random = random;
     this.shownVoters = shownVoters;
@@ -110,9 +106,7 @@ final class MemberChanges {
     Member old =
         voters.stream().filter(voter -> voter.name().equals(leaving)).findAny().orElse(null);
     Operation.Replacing note =
-        leaving != null && joining != null && format.getAsInt() > 3
-            ? new Operation.Replacing(leaving, joining)
-            : null;
+        leaving != null && joining != null ? new Operation.Replacing(leaving, joining) : null;
     Refusal mistake = leaving == null ? null : mistake(voters, leaving, old, joining);
     if (order != null) {
       done.completeExceptionally(
@@ -247,7 +241,7 @@ final class MemberChanges {
         return "an island has at most " + Members.MAX_VOTERS + " members";
       }
       PeerMessage.Hello hello = peers.running().get(member);
-      if (hello != null && hello.reads() < format.getAsInt()) {
+      if (hello != null && hello.reads() < ReplicatedMachine.NEWEST_FORMAT) {
         return member.name() + " runs a version too old for this island's data; upgrade it";
       }
       if (hello == null || hello.committed() < logBase) {

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -55,7 +54,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
   private final Member self;
-  private final Environment around;
+  private final Environment environment;
   private final CheckpointPolicy policy;
   private final DataFolder data;
   private final Proposer proposer;
@@ -71,13 +70,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final RandomGenerator random;
   private final RaftClock clock;
   private final Peers peers;
-  private final CheckpointStore shelf;
+  private final CheckpointStore checkpoints;
   private final CheckpointSender sender;
   private final MemberChanges changes;
   private final CatchUp catchUp;
   private final StatusReporter standing;
   private final Alarms alarms;
-  private final IntSupplier format;
 
   private volatile Condition condition = Condition.STOPPED;
   private volatile long leadsFrom = Long.MAX_VALUE;
@@ -110,7 +108,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   Participant(
       Member self,
       List<Member> seeds,
-      Environment around,
+      Environment environment,
       CheckpointPolicy policy,
       DataFolder data,
       Proposer proposer,
@@ -119,35 +117,32 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       SideJournal sideJournal,
       LongConsumer withholder,
       Runnable stranded,
-      IntSupplier format,
       long seed) {
     this.self = self;
-    this.around = around;
+    this.environment = environment;
     this.policy = policy;
     this.data = data;
-    this.format = format;
     this.proposer = proposer;
     this.sideJournal = sideJournal;
     this.withholder = withholder;
     this.stranded = stranded;
     random = new SplittableRandom(seed);
-    clock = new RaftClock(around.raft());
-    peers = new Peers(self, seeds, around);
-    shelf = new CheckpointStore(data, around);
-    sender = new CheckpointSender(around, peers, this::pin, this::scrub);
+    clock = new RaftClock(environment.raft());
+    peers = new Peers(self, seeds, environment);
+    checkpoints = new CheckpointStore(data, environment);
+    sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
     changes =
-        new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters, format);
+        new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
     catchUp =
-        new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
-    standing = new StatusReporter(self, around, peers, shelf);
-    alarms = around.alarms();
-    provenance = new Provenance(data, format);
+        new CatchUp(data, environment, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+    standing = new StatusReporter(self, environment, peers, checkpoints);
+    alarms = environment.alarms();
+    provenance = new Provenance(data);
     comparer =
-        new Comparer(
-            self, around, peers, provenance, dissent, format, this::outvoted, this::reapply);
+        new Comparer(self, environment, peers, provenance, dissent, this::outvoted, this::reapply);
     this.applier = applier.apply(comparer, this);
-    scrubber = new Scrubber(data, around, this.applier, this::pin);
-    reclaimer = new Reclaimer(around, this.applier.store(), this::pinNew);
+    scrubber = new Scrubber(data, environment, this.applier, this::pin);
+    reclaimer = new Reclaimer(environment, this.applier.store(), this::pinNew);
   }
 
   Applier applier() {
@@ -185,7 +180,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   void forward(byte[] operation) {
     Member to = leader;
     if (to == null || to.equals(self)) {
-      around.raft().execute(() -> toLeader(new PeerMessage.Forward(operation)));
+      environment.raft().execute(() -> toLeader(new PeerMessage.Forward(operation)));
     } else {
       peers.send(to, new PeerMessage.Forward(operation));
     }
@@ -197,9 +192,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void start() {
     guarded(data::clearScratch);
-    new PeerInbox(self, around, peers, this::guarded, this::handle).listen(this::hungUp);
+    new PeerInbox(self, environment, peers, this::guarded, this::handle).listen(this::hungUp);
     guarded(this::tick);
-    around.raft().repeat(TICK_MS, () -> guarded(this::tick));
+    environment.raft().repeat(TICK_MS, () -> guarded(this::tick));
   }
 
   void close() {
@@ -227,13 +222,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
   CompletableFuture<PinnedCheckpoint> pin(boolean fresh) {
     if (!fresh) {
-      return shelf.pinAtLeast(0);
+      return checkpoints.pinAtLeast(0);
     }
     return sideJournal
         .gather()
         .get()
         .thenCompose(_ -> pinNew())
-        .whenCompleteAsync((_, _) -> {}, around.raft());
+        .whenCompleteAsync((_, _) -> {}, environment.raft());
   }
 
   void scrub() {
@@ -243,14 +238,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private CompletableFuture<PinnedCheckpoint> pinNew() {
     return proposer
         .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))
-        .whenCompleteAsync((_, _) -> {}, around.raft())
+        .whenCompleteAsync((_, _) -> {}, environment.raft())
         .thenCompose(
             position -> {
               if (condition != Condition.RUNNING) {
                 throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log");
               }
               applier.requestCheckpoint((Long) position);
-              return shelf.pinAtLeast((Long) position);
+              return checkpoints.pinAtLeast((Long) position);
             });
   }
 
@@ -271,7 +266,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public boolean mayCountFor(Member peer) {
-    return objections == null || objections.allow(peer, around.raft().nanos());
+    return objections == null || objections.allow(peer, environment.raft().nanos());
   }
 
   @Override
@@ -287,9 +282,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         LOG.info("{} leads in term {}", leader.name(), term);
         if (objections != null) {
           objections = null;
-          around.raft().execute(() -> guarded(this::endVouching));
+          environment.raft().execute(() -> guarded(this::endVouching));
         }
-        around.state().execute(proposer::resend);
+        environment.state().execute(proposer::resend);
         applier.onReturn(Return::askAgain);
       }
       report();
@@ -304,7 +299,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void cutOff() {
-    around
+    environment
         .state()
         .execute(
             () -> {
@@ -317,7 +312,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void cannotHear(Member follower) {
-    if (leads() && format.getAsInt() > 3) {
+    if (leads()) {
       peers.send(follower, new PeerMessage.Unheard());
     }
   }
@@ -342,11 +337,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void withhold() {
     boolean all = astray != null || dissent.coversZones();
-    around.state().execute(() -> withholder.accept(all ? Long.MAX_VALUE : wrongThrough));
+    environment.state().execute(() -> withholder.accept(all ? Long.MAX_VALUE : wrongThrough));
   }
 
   private void reapply() {
-    var _ = shelf.pinAtLeast(0).thenAccept(applier::reapply);
+    var _ = checkpoints.pinAtLeast(0).thenAccept(applier::reapply);
   }
 
   /** While the others have no majority to refill it, the island needs this node's log. */
@@ -367,7 +362,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void leaveAstray(String why) {
     astray = null;
     distrust(why);
-    around.state().execute(() -> wrongThrough = applier.applied());
+    environment.state().execute(() -> wrongThrough = applier.applied());
     comparer.endDispute();
     withhold();
   }
@@ -401,15 +396,15 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void checkpointed(Checkpoint sealed, long logBytes) {
-    if (log == null || sealed.position() <= shelf.position()) {
-      data.discard(sealed.folder(), around.background());
+    if (log == null || sealed.position() <= checkpoints.position()) {
+      data.discard(sealed.folder(), environment.background());
       return;
     }
     guarded(
         () -> {
           Checkpoint published = data.publish(sealed);
           applier.published(published);
-          shelf.add(published, logBytes);
+          checkpoints.add(published, logBytes);
           NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
           trimLog();
         });
@@ -417,7 +412,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   @Override
   public void wantsEffects(long after) {
-    if (self.equals(leader) || format.getAsInt() < 2) {
+    if (self.equals(leader)) {
       applier.onReturn(Return::end);
     } else if (leader != null) {
       peers.send(leader, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
@@ -427,7 +422,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   @Override
   public void checkpointFailed(RuntimeException cause) {
     NodeAlarm.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
-    shelf.failWaiters(
+    checkpoints.failWaiters(
         cause instanceof DamagedException
             ? new Refusal(
                 Refusal.Reason.UNAVAILABLE,
@@ -448,12 +443,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private void tick() {
     ticks++;
     standing.measureDisk();
-    shelf.allowSpare(!standing.wantsRoom());
+    checkpoints.allowSpare(!standing.wantsRoom());
     if (condition == Condition.STOPPED && ticks >= retryTick && mayStart()) {
       open();
     }
     if (objections != null) {
-      objections.look(around.raft().nanos());
+      objections.look(environment.raft().nanos());
     }
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
@@ -464,11 +459,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         .keep(
             standing.ownDiskNearlyFull()
                 ? 0
-                : Math.clamp(shelf.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
-            shelf.position());
+                : Math.clamp(checkpoints.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
+            checkpoints.position());
     LogStore source = log;
     if (source != null) {
-      scrubber.tick(shelf.bytes(), damage -> failed(source, damage));
+      scrubber.tick(checkpoints.bytes(), damage -> failed(source, damage));
     }
     leaveIfAstray();
     comparer.tick(standing.voters(raft));
@@ -490,11 +485,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void makeRoom() {
     if (raft != null && standing.wantsRoom()) {
-      reclaimer.tick(requireNonNull(log).store(), shelf.bytesToWrite());
+      reclaimer.tick(requireNonNull(log).store(), checkpoints.bytesToWrite());
     }
     if (standing.ownDiskNearlyFull()) {
       trimLog();
-      around.state().execute(applier.effects()::trim);
+      environment.state().execute(applier.effects()::trim);
       if (raft != null && standing.majorityHasRoom(raft.voters())) {
         raft.stepAside();
       }
@@ -507,7 +502,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
     if (raft.voters().size() == 1) {
       comparer.leftAlone();
-    } else if (format.getAsInt() > 2) {
+    } else {
       Operation.Compare slice = comparer.due(applier.applied(), raft.last());
       if (slice != null) {
         raft.append(slice.encode());
@@ -548,7 +543,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       awaitCheckpoint("is another member's");
       return;
     }
-    if (data.isRefuted() || !opened.stamp().isIntact(around.disk())) {
+    if (data.isRefuted() || !opened.stamp().isIntact(environment.disk())) {
       awaitCheckpoint("is not the one that it last ran on");
       return;
     }
@@ -558,14 +553,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       return;
     }
     opened.setOwner(self.name());
-    restamper = new Restamper(opened, around, peers, random, this::failed);
-    shelf.reset(contents.checkpoint());
+    restamper = new Restamper(opened, environment, peers, random, this::failed);
+    checkpoints.reset(contents.checkpoint());
     if (retryTick > 0) {
       // What failed may have been a read of older entries, which a start does not check.
-      opened.dropThrough(shelf.position());
+      opened.dropThrough(checkpoints.position());
     }
-    comparer.reset(shelf.position());
-    applier.load(opened, contents.checkpoint(), shelf.pin(contents.checkpoint()));
+    comparer.reset(checkpoints.position());
+    applier.load(opened, contents.checkpoint(), checkpoints.pin(contents.checkpoint()));
     condition = Condition.RUNNING;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
@@ -574,7 +569,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void startRaft() {
-    raft = new RaftDriver(self, requireNonNull(log), around.raft(), clock, random.nextLong(), this);
+    raft =
+        new RaftDriver(
+            self, requireNonNull(log), environment.raft(), clock, random.nextLong(), this);
     raft.start();
   }
 
@@ -594,7 +591,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     applier.unload();
     peers.detach();
     sender.endAll();
-    shelf.failWaiters(new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log"));
+    checkpoints.failWaiters(new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log"));
     if (log != null) {
       log.close();
       log = null;
@@ -668,9 +665,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
       case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
       case PeerMessage.AskApplied ask ->
-          around.state().execute(() -> applier.witnesses().heard(from, ask));
+          environment.state().execute(() -> applier.witnesses().heard(from, ask));
       case PeerMessage.HasApplied reply ->
-          around.state().execute(() -> applier.witnesses().heard(from, reply));
+          environment.state().execute(() -> applier.witnesses().heard(from, reply));
       default -> {
         if (driver != null) {
           handleRunning(from, message, driver);
@@ -718,8 +715,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       return new PeerMessage.EffectFrames(want.after(), new byte[0]);
     }
     EffectLog effects = applier.effects();
-    return want.mayFetch() && want.after() < shelf.position() && effects.isTooFarBack(want.after())
-        ? new PeerMessage.Shortcut(shelf.position())
+    return want.mayFetch()
+            && want.after() < checkpoints.position()
+            && effects.isTooFarBack(want.after())
+        ? new PeerMessage.Shortcut(checkpoints.position())
         : new PeerMessage.EffectFrames(want.after(), effects.read(want.after()));
   }
 
@@ -727,13 +726,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (log != null) {
       long needed = peers.lowestCommitted(standing.voters(raft), log.base());
       log.dropThrough(
-          shelf.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
+          checkpoints.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
     }
   }
 
   /** How far the state is, or will be once the checkpoint has been restored. */
   private long reached() {
-    return Math.max(applier.applied(), shelf.position());
+    return Math.max(applier.applied(), checkpoints.position());
   }
 
   private void report() {
@@ -745,6 +744,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         term,
         leader,
         applier.applied(),
-        format.getAsInt());
+        ReplicatedMachine.NEWEST_FORMAT);
   }
 }

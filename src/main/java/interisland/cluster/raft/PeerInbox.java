@@ -13,7 +13,7 @@ final class PeerInbox {
   private static final long MAX_BYTES = 32 << 20;
 
   private final Member self;
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
   private final Consumer<Runnable> guard;
   private final BiConsumer<Member, PeerMessage> handler;
@@ -22,26 +22,26 @@ final class PeerInbox {
   /** {@code guard} runs each delivery, unless the node has closed. */
   PeerInbox(
       Member self,
-      Environment around,
+      Environment environment,
       Peers peers,
       Consumer<Runnable> guard,
       BiConsumer<Member, PeerMessage> handler) {
     this.self = self;
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
     this.guard = guard;
     this.handler = handler;
   }
 
   void listen(Consumer<Member> hungUp) {
-    around.network().onHangUp(bytes -> queue(bytes, (sender, _) -> hungUp.accept(sender)));
-    around.network().listen(bytes -> queue(bytes, handler));
+    environment.network().onHangUp(bytes -> queue(bytes, (sender, _) -> hungUp.accept(sender)));
+    environment.network().listen(bytes -> queue(bytes, handler));
   }
 
   private void queue(byte[] bytes, BiConsumer<Member, PeerMessage> taker) {
     if (queuedBytes.get() < MAX_BYTES) {
       queuedBytes.addAndGet(bytes.length);
-      around
+      environment
           .raft()
           .executeHere(
               () -> {
@@ -58,7 +58,7 @@ final class PeerInbox {
         taker.accept(envelope.sender(), envelope.message());
       }
     } catch (MalformedException e) {
-      NodeAlarm.PEER_PROTOCOL.report(around.alarms(), self, e.getMessage());
+      NodeAlarm.PEER_PROTOCOL.report(environment.alarms(), self, e.getMessage());
     }
   }
 }

@@ -35,7 +35,7 @@ final class Peers {
 
   private final Member self;
   private final List<Member> seeds;
-  private final Environment around;
+  private final Environment environment;
   private final Map<Member, Peer> known = new LinkedHashMap<>();
   private Map<Member, Incarnation> recalled = Map.of();
   private volatile long cluster;
@@ -43,10 +43,10 @@ final class Peers {
   private boolean heard;
   private @Nullable LogStore log;
 
-  Peers(Member self, List<Member> seeds, Environment around) {
+  Peers(Member self, List<Member> seeds, Environment environment) {
     this.self = self;
     this.seeds = seeds;
-    this.around = around;
+    this.environment = environment;
   }
 
   /** The members in the config. */
@@ -92,7 +92,7 @@ final class Peers {
 
   /** Any thread may call. */
   void send(Member to, PeerMessage message) {
-    around
+    environment
         .network()
         .send(to.address(), new PeerEnvelope(cluster, self, incarnation, message).encode());
   }
@@ -104,10 +104,10 @@ final class Peers {
       return false;
     }
     Peer peer = known.computeIfAbsent(sender, _ -> new Peer());
-    peer.heardNanos = around.raft().nanos();
+    peer.heardNanos = environment.raft().nanos();
     if (cluster != 0 && envelope.cluster() != 0 && envelope.cluster() != cluster) {
       peer.hello = null;
-      around
+      environment
           .alarms()
           .raise(
               FOREIGN,
@@ -127,7 +127,7 @@ final class Peers {
     }
     if (message instanceof Hello hello) {
       peer.hello = hello;
-      around.alarms().clear(FOREIGN, sender.name());
+      environment.alarms().clear(FOREIGN, sender.name());
     }
     return true;
   }
@@ -152,7 +152,7 @@ final class Peers {
             entry -> {
               boolean gone = silentMs(entry.getValue()) > FORGET_MS;
               if (gone) {
-                around.alarms().clear(FOREIGN, entry.getKey().name());
+                environment.alarms().clear(FOREIGN, entry.getKey().name());
               }
               return gone && !voters.contains(entry.getKey());
             });
@@ -163,7 +163,7 @@ final class Peers {
     for (Member member : all) {
       Peer peer = known.get(member);
       if (peer != null && silentMs(peer) > REACHABLE_MS) {
-        around.network().doubt(member.address());
+        environment.network().doubt(member.address());
       }
       boolean heardOf = peer != null && !peer.incarnation.equals(Incarnation.NONE);
       send(
@@ -251,6 +251,6 @@ final class Peers {
   }
 
   private long silentMs(Peer peer) {
-    return (around.raft().nanos() - peer.heardNanos) / 1_000_000;
+    return (environment.raft().nanos() - peer.heardNanos) / 1_000_000;
   }
 }

@@ -54,7 +54,7 @@ final class Proposer {
   }
 
   private final Member self;
-  private final Environment around;
+  private final Environment environment;
   private final RandomGenerator random;
   private final Consumer<byte[]> toLeader;
   private final Progress progress;
@@ -76,10 +76,10 @@ final class Proposer {
   private long awaitedPosition;
   private volatile boolean current;
 
-  Proposer(Member self, Environment around, Consumer<byte[]> toLeader, Progress progress) {
+  Proposer(Member self, Environment environment, Consumer<byte[]> toLeader, Progress progress) {
     this.self = self;
-    this.around = around;
-    this.random = new SplittableRandom(around.random().nextLong());
+    this.environment = environment;
+    this.random = new SplittableRandom(environment.random().nextLong());
     this.toLeader = toLeader;
     this.progress = progress;
     nonce = random.nextLong();
@@ -108,7 +108,7 @@ final class Proposer {
     queuedBytes.addAndGet(length);
     queue.add(new Proposal(item, result));
     if (!pumpDue.getAndSet(true)) {
-      around
+      environment
           .state()
           .execute(
               () -> {
@@ -122,7 +122,7 @@ final class Proposer {
   /** A future that fails on the state loop. Any thread may call. */
   CompletableFuture<Object> refuse(Refusal why) {
     CompletableFuture<Object> result = new CompletableFuture<>();
-    around.state().execute(() -> result.completeExceptionally(why));
+    environment.state().execute(() -> result.completeExceptionally(why));
     return result;
   }
 
@@ -194,7 +194,7 @@ final class Proposer {
     }
     if (!ticking && (hasWork() || (voter && session == 0))) {
       ticking = true;
-      around.state().schedule(TICK_MS, this::tick);
+      environment.state().schedule(TICK_MS, this::tick);
     }
   }
 
@@ -233,7 +233,8 @@ final class Proposer {
     }
     Sent batch =
         new Sent(
-            new Operation.Batch(self, session, nextBatch++, around.clock().now(), items).encode(),
+            new Operation.Batch(self, session, nextBatch++, environment.clock().now(), items)
+                .encode(),
             ends);
     sent.add(batch);
     toLeader.accept(batch.operation());

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +25,6 @@ final class Provenance {
   private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
 
   private final DataFolder data;
-  private final IntSupplier format;
 
   /** The slices of the zones that were confirmed since the copy, or since the start. */
   private final BitSet confirmedTurns = new BitSet();
@@ -39,9 +37,8 @@ final class Provenance {
 
   private boolean lostTie;
 
-  Provenance(DataFolder data, IntSupplier format) {
+  Provenance(DataFolder data) {
     this.data = data;
-    this.format = format;
   }
 
   /** The parts of a slice in which this node only repeats a peer. */
@@ -50,7 +47,7 @@ final class Provenance {
     if (data.isMarkedAsCopy() && !confirmedTurns.get((int) (slice.turn() % turns))) {
       parts.add(StateDigest.MACHINE);
     }
-    if (data.isStoreMarkedAsCopy() && format.getAsInt() > 3) {
+    if (data.isStoreMarkedAsCopy()) {
       parts.addAll(unconfirmedTables == null ? Set.of(EVERY_TABLE) : unconfirmedTables);
     }
     return parts;
@@ -66,7 +63,7 @@ final class Provenance {
     confirmedTurns.clear();
     unconfirmedTables = null;
     confirmedUpTo = Map.of();
-    data.markAsCopy(format.getAsInt() > 3 && !lostTie);
+    data.markAsCopy(!lostTie);
     lostTie = false;
   }
 

@@ -25,7 +25,7 @@ final class Reclaimer {
   private static final long WATCH_MS = 20;
   private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
 
-  private final Environment around;
+  private final Environment environment;
   private final Store state;
   private final Supplier<CompletableFuture<PinnedCheckpoint>> checkpointer;
   private boolean busy;
@@ -33,33 +33,35 @@ final class Reclaimer {
   private long dueNanos;
 
   Reclaimer(
-      Environment around, Store state, Supplier<CompletableFuture<PinnedCheckpoint>> checkpointer) {
-    this.around = around;
+      Environment environment,
+      Store state,
+      Supplier<CompletableFuture<PinnedCheckpoint>> checkpointer) {
+    this.environment = environment;
     this.state = state;
     this.checkpointer = checkpointer;
-    dueNanos = around.raft().nanos();
+    dueNanos = environment.raft().nanos();
   }
 
   /** Begins a pass, if one is due and there is room for a checkpoint of this size. */
   void tick(Store log, long checkpointBytes) {
-    long start = around.raft().nanos();
+    long start = environment.raft().nanos();
     long floor = SPARE_BYTES + checkpointBytes;
-    if (busy || start - dueNanos < 0 || around.disk().freeBytes() < floor) {
+    if (busy || start - dueNanos < 0 || environment.disk().freeBytes() < floor) {
       return;
     }
     busy = true;
     var _ =
         compact(state, floor)
-            .thenComposeAsync(this::checkpoint, around.raft())
-            .thenComposeAsync(_ -> compact(log, SPARE_BYTES), around.raft())
+            .thenComposeAsync(this::checkpoint, environment.raft())
+            .thenComposeAsync(_ -> compact(log, SPARE_BYTES), environment.raft())
             .whenCompleteAsync(
                 (_, failure) -> {
                   LOG.debug("reclaimed space", failure);
-                  long now = around.raft().nanos();
+                  long now = environment.raft().nanos();
                   dueNanos = now + Math.max(LEAST_REST_NANOS, (now - start) * REST_PER_PASS);
                   busy = false;
                 },
-                around.raft());
+                environment.raft());
   }
 
   private CompletableFuture<Void> checkpoint(boolean compacted) {
@@ -77,17 +79,17 @@ final class Reclaimer {
   }
 
   private CompletableFuture<Boolean> compact(Store store, long floor) {
-    var done = CompletableFuture.supplyAsync(store::reclaim, around.background());
+    var done = CompletableFuture.supplyAsync(store::reclaim, environment.background());
     watch(store, floor, done);
     return done;
   }
 
   private void watch(Store store, long floor, CompletableFuture<?> done) {
     if (!done.isDone()) {
-      if (around.disk().freeBytes() < floor) {
+      if (environment.disk().freeBytes() < floor) {
         store.cancelReclaiming();
       }
-      around.raft().schedule(WATCH_MS, () -> watch(store, floor, done));
+      environment.raft().schedule(WATCH_MS, () -> watch(store, floor, done));
     }
   }
 }

@@ -1,7 +1,6 @@
 package interisland.cluster.raft;
 
 import interisland.base.store.Keyspace;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,11 +40,6 @@ public interface ReplicatedLog {
    */
   default boolean majorityKeepsUp() {
     return true;
-  }
-
-  /** The voters, if each has just said that it reads the format; otherwise none. */
-  default List<Member> votersIfAllRead(int format) {
-    return List.of();
   }
 
   /**

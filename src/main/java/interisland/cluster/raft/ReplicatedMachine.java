@@ -8,13 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
-  /** The highest format of commands, peer messages and checkpoints that this version reads. */
+  /** The one format of commands, peer messages and checkpoints that this version knows. */
   int NEWEST_FORMAT = 4;
-
-  /** The format that the state is in, and that every member reads. Any thread may call. */
-  default int format() {
-    return NEWEST_FORMAT;
-  }
 
   /**
    * Applies one committed command, exactly once. The effect depends only on the state and the

@@ -76,10 +76,6 @@ final class ReplicatedState {
     return store;
   }
 
-  int format() {
-    return machine.format();
-  }
-
   Mark mark() {
     return mark;
   }

@@ -13,7 +13,7 @@ final class Restamper {
   private static final int TICKS = 2;
 
   private final LogStore log;
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
   private final RandomGenerator random;
   private final Consumer<UncheckedIOException> failed;
@@ -25,16 +25,16 @@ final class Restamper {
   /** Stamps the log for this start, before anything is said in its name. */
   Restamper(
       LogStore log,
-      Environment around,
+      Environment environment,
       Peers peers,
       RandomGenerator random,
       Consumer<UncheckedIOException> failed) {
     this.log = log;
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
     this.random = random;
     this.failed = failed;
-    renew(Stamp.create(around.disk(), random.nextLong()));
+    renew(Stamp.create(environment.disk(), random.nextLong()));
   }
 
   void tick(long applied) {
@@ -47,12 +47,12 @@ final class Restamper {
     }
     busy = true;
     long name = random.nextLong();
-    around
+    environment
         .background()
         .execute(
             () -> {
               try {
-                Stamp stamp = Stamp.create(around.disk(), name);
+                Stamp stamp = Stamp.create(environment.disk(), name);
                 onLoop(() -> renew(stamp));
               } catch (UncheckedIOException e) {
                 onLoop(() -> failed.accept(e));
@@ -66,7 +66,7 @@ final class Restamper {
 
   private void renew(Stamp stamp) {
     Incarnation next = log.nextIncarnation(random.nextLong());
-    stamp.apply(around.disk(), log);
+    stamp.apply(environment.disk(), log);
     peers.speakFor(log, next);
     stampedAppends = log.appends();
     ticks = 0;
@@ -74,7 +74,7 @@ final class Restamper {
   }
 
   private void onLoop(Runnable work) {
-    around
+    environment
         .raft()
         .execute(
             () -> {

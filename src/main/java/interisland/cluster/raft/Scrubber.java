@@ -27,7 +27,7 @@ final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
   private final DataFolder data;
-  private final Environment around;
+  private final Environment environment;
   private final Applier applier;
   private final Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner;
   private long dueNanos;
@@ -36,27 +36,27 @@ final class Scrubber {
   /** {@code pinner} pins a checkpoint, fresh or not. */
   Scrubber(
       DataFolder data,
-      Environment around,
+      Environment environment,
       Applier applier,
       Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner) {
     this.data = data;
-    this.around = around;
+    this.environment = environment;
     this.applier = applier;
     this.pinner = pinner;
   }
 
   void opened() {
     busy = false;
-    dueNanos = around.raft().nanos() + FIRST_PAUSE_NANOS;
+    dueNanos = environment.raft().nanos() + FIRST_PAUSE_NANOS;
   }
 
   void hurry() {
-    dueNanos = around.raft().nanos();
+    dueNanos = environment.raft().nanos();
   }
 
   /** {@code damaged} hears of damage that a new checkpoint did not mend. */
   void tick(long checkpointBytes, Consumer<RuntimeException> damaged) {
-    long now = around.raft().nanos();
+    long now = environment.raft().nanos();
     if (busy || now - dueNanos < 0) {
       return;
     }
@@ -73,7 +73,7 @@ final class Scrubber {
                     mend(Failures.cause(failure), damaged);
                   }
                 },
-                around.raft());
+                environment.raft());
   }
 
   private void mend(Throwable damage, Consumer<RuntimeException> damaged) {
@@ -86,7 +86,7 @@ final class Scrubber {
                   busy = false;
                   if (failure != null && Failures.cause(failure) instanceof Refusal) {
                     // There is no majority or no room yet. The store reports its own damage.
-                    dueNanos = around.raft().nanos() + RETRY_NANOS;
+                    dueNanos = environment.raft().nanos() + RETRY_NANOS;
                     return;
                   }
                   applier.shareFiles(true);
@@ -94,7 +94,7 @@ final class Scrubber {
                     damaged.accept(new MalformedException(String.valueOf(damage.getMessage())));
                   }
                 },
-                around.raft());
+                environment.raft());
   }
 
   private CompletableFuture<?> check(boolean fresh) {
@@ -108,6 +108,6 @@ final class Scrubber {
                 data.twins().scrub(sound);
               }
             },
-            around.background());
+            environment.background());
   }
 }

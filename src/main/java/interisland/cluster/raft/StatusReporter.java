@@ -10,16 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells peers, the operator and the other loops how this node stands. The raft loop owns it. */
 final class StatusReporter {
-  /** Clients are refused below this, plus room for two checkpoints. */
-  private static final long RESERVE_BYTES = 256 << 20;
 
   /** A stopped node starts again above this. */
   private static final long RESUME_BYTES = 64 << 20;
 
   private final Member self;
-  private final Environment around;
+  private final Environment environment;
   private final Peers peers;
-  private final CheckpointStore shelf;
+  private final CheckpointStore checkpoints;
   private long freeBytes;
   private boolean ownDiskNearlyFull;
   private boolean wantsRoom;
@@ -28,11 +26,11 @@ final class StatusReporter {
       new ClusterStatus(
           "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
 
-  StatusReporter(Member self, Environment around, Peers peers, CheckpointStore shelf) {
+  StatusReporter(Member self, Environment environment, Peers peers, CheckpointStore checkpoints) {
     this.self = self;
-    this.around = around;
+    this.environment = environment;
     this.peers = peers;
-    this.shelf = shelf;
+    this.checkpoints = checkpoints;
   }
 
   /** Any thread may call. */
@@ -94,17 +92,12 @@ final class StatusReporter {
     return freeBytes >= RESUME_BYTES;
   }
 
-  /** The free space below which a disk is nearly full. */
-  static long reserve(long checkpointBytesToWrite) {
-    return RESERVE_BYTES + 2 * checkpointBytesToWrite;
-  }
-
   void measureDisk() {
-    freeBytes = around.disk().freeBytes();
-    long reserve = reserve(shelf.bytesToWrite());
+    freeBytes = environment.disk().freeBytes();
+    long reserve = DataFolder.reserve(checkpoints.bytesToWrite());
     ownDiskNearlyFull = freeBytes < reserve;
     wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
-    NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, around.alarms(), self, freeBytes >> 20);
+    NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, environment.alarms(), self, freeBytes >> 20);
   }
 
   /** The newest voters that this node, which may be out of the log, or a peer knows of. */
@@ -127,7 +120,7 @@ final class StatusReporter {
     long committed = raft == null ? 0 : raft.committed();
     boolean leading = raft != null && raft.isLeader();
     List<Member> ownVoters = raft == null ? List.of() : raft.voters();
-    List<Alarm> alarms = around.alarms().digest();
+    List<Alarm> alarms = environment.alarms().digest();
     peers.greet(
         voters,
         yours ->
@@ -147,7 +140,7 @@ final class StatusReporter {
             || isNearlyFull(leader)
             || (voters.stream().anyMatch(this::isNearlyFull) && !majorityHasRoom(voters));
     NodeAlarm.NOT_A_MEMBER.set(
-        !voters.isEmpty() && !voters.contains(self), around.alarms(), self, self.address());
+        !voters.isEmpty() && !voters.contains(self), environment.alarms(), self, self.address());
     List<ClusterStatus.Peer> others = peers.status(voters);
     Map<String, List<Alarm>> peerAlarms = new HashMap<>();
     for (ClusterStatus.Peer peer : others) {
@@ -165,7 +158,7 @@ final class StatusReporter {
             leader == null ? null : leader.name(),
             committed,
             applied,
-            shelf.position(),
+            checkpoints.position(),
             ownDiskNearlyFull,
             voters,
             others,

@@ -84,8 +84,7 @@ final class Twins {
       for (Manifest.File file : manifest.files()) {
         // The copies go when the disk is short of room, so they must not bring that about.
         if (!Files.exists(twin(file))
-            && disk.freeBytes() - file.size()
-                > 2 * StatusReporter.reserve(manifest.bytesToWrite())) {
+            && disk.freeBytes() - file.size() > 2 * DataFolder.reserve(manifest.bytesToWrite())) {
           var _ = copy(file, checkpoint.folder().resolve(file.path()), twin(file));
         }
       }

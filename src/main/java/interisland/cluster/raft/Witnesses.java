@@ -55,7 +55,7 @@ final class Witnesses {
 
   /** See {@link ReplicatedLog#witnessed}. */
   CompletableFuture<Void> await(long position) {
-    if (state.format() < 4 || position <= through()) {
+    if (position <= through()) {
       return CompletableFuture.completedFuture(null);
     }
     Waiter waiter = new Waiter(position, new CompletableFuture<>());

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * publishes a view after each log entry that changed the zones or the voters. The state loop owns
  * it.
  */
-public final class IslandState implements ReplicatedMachine, Replica {
+public final class IslandState implements ReplicatedMachine, StateContext {
   /** What the state borrows from its node. */
   public record Surroundings(Loop loop, Executor background, MissionClock clock, Alarms alarms) {}
 
@@ -48,9 +48,6 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   private record Marks(int format, String island, long epoch, long viewPosition) {}
 
-  /** Raises the format, if the voters are still those who said that they read it. */
-  private record Upgrade(int format, List<Member> voters) implements Command<Boolean> {}
-
   private final String island;
   private final Store store;
   private final ZoneEditor zones;
@@ -60,10 +57,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   private final List<StateModule<?>> subjects = new ArrayList<>();
   private final List<Runnable> flushes = new ArrayList<>();
   private final List<Runnable> reloads = new ArrayList<>();
-  private final LeaderTask upgrading = new LeaderTask(this, this::dueUpgrade);
   private final Quarantine quarantine;
-  private volatile int format = NEWEST_FORMAT;
-  private volatile boolean opened;
   private final Timekeeper timekeeper = new Timekeeper(this);
   private volatile long epoch;
   private long position;
@@ -129,22 +123,18 @@ public final class IslandState implements ReplicatedMachine, Replica {
             () -> {
               zones.tidy();
               if (leads()) {
-                upgrading.lead();
+
                 subjects.forEach(StateModule::lead);
               }
             });
   }
 
-  /**
-   * Begins an epoch in the newest format, before any log runs. The subjects may then be changed as
-   * if by a command.
-   */
+  /** Begins an epoch , before any log runs. The subjects may then be changed as if by a command. */
   public void found(long newEpoch, long missionTime) {
     epoch = newEpoch;
     time = missionTime;
     position = 0;
-    raiseFormat(NEWEST_FORMAT);
-    opened = true;
+
     view = new View(0, List.of(), zones.snapshot());
   }
 
@@ -168,52 +158,12 @@ public final class IslandState implements ReplicatedMachine, Replica {
     apply(position, time, encode(command));
   }
 
-  private @Nullable Upgrade dueUpgrade() {
-    for (int target = NEWEST_FORMAT; target > format; target--) {
-      if (log.votersIfAllRead(target).equals(view.voters())) {
-        return new Upgrade(target, view.voters());
-      }
-    }
-    return null;
-  }
-
-  private boolean upgrade(Upgrade command) {
-    if (command.format() > NEWEST_FORMAT) {
-      throw unreadable(command.format());
-    }
-    boolean due = command.format() > format && command.voters().equals(view.voters());
-    if (due) {
-      raiseFormat(command.format());
-    }
-    return due;
-  }
-
-  void raiseFormat(int target) {
-    for (int next = format + 1; next <= target; next++) {
-      setFormat(next);
-      subjects.forEach(subject -> subject.upgrade(format));
-    }
-  }
-
-  /** For tests of the upgrade. */
-  void lowerFormat(int earlier) {
-    setFormat(earlier);
-  }
-
-  private void setFormat(int next) {
-    format = next;
-    zones.setSeeksParents(next > 3);
-  }
-
   private static MalformedException unreadable(int format) {
     return new MalformedException(
-        "the data is in format " + format + ", and this version reads up to " + NEWEST_FORMAT);
+        "the data is in format " + format + ", and this version reads only " + NEWEST_FORMAT);
   }
 
   private byte[] encode(Command<?> command) {
-    if (command instanceof Upgrade) {
-      return new ByteWriter().u8(Keyspace.GATEWAY.code()).raw(Cbor.encode(command)).toBytes();
-    }
     for (StateModule<?> subject : subjects) {
       if (subject.commands().isInstance(command)) {
         return new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
@@ -225,9 +175,6 @@ public final class IslandState implements ReplicatedMachine, Replica {
   @Override
   public Object apply(long entry, long missionTime, byte[] command) {
     begin(entry, missionTime);
-    if (command[0] == Keyspace.GATEWAY.code()) {
-      return upgrade(Cbor.decode(command, 1, Upgrade.class));
-    }
     for (StateModule<?> subject : subjects) {
       if (subject.keyspace().code() == command[0]) {
         return apply(subject, command);
@@ -272,7 +219,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   @Override
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flush();
-    return zones.save(folder.resolve(ZONES_FILE), previous, format > 1);
+    return zones.save(folder.resolve(ZONES_FILE), previous, true);
   }
 
   @Override
@@ -282,7 +229,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   private void flush() {
     flushes.forEach(Runnable::run);
-    store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
+    store.put(MARKS, Cbor.encode(new Marks(NEWEST_FORMAT, island, epoch, view.position())));
   }
 
   @Override
@@ -332,7 +279,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   private Marks readMarks() {
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
-    if (marks.format() > NEWEST_FORMAT) {
+    if (marks.format() != NEWEST_FORMAT) {
       throw unreadable(marks.format());
     }
     if (!marks.island().equals(island)) {
@@ -346,8 +293,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
   @Override
   public void redone(long entry, List<Member> voters) {
     Marks marks = readMarks();
-    setFormat(marks.format());
-    opened = true;
+
     epoch = marks.epoch();
     position = entry;
     reloads.forEach(Runnable::run);
@@ -382,19 +328,6 @@ public final class IslandState implements ReplicatedMachine, Replica {
   }
 
   @Override
-  public int format() {
-    return format;
-  }
-
-  @Override
-  public int knownFormat() {
-    if (!opened) {
-      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this gateway has yet to open its state");
-    }
-    return format;
-  }
-
-  @Override
   public Store store() {
     return store;
   }
@@ -424,7 +357,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
 
   @Override
   public boolean mayExpire(long spanMs) {
-    return format > 1 && timekeeper.hasCounted(spanMs);
+    return timekeeper.hasCounted(spanMs);
   }
 
   @Override

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
  * pass between them. The state loop owns it.
  */
 public final class LeaderTask {
-  private final Replica replica;
+  private final StateContext replica;
   private final Supplier<@Nullable Command<?>> next;
   private boolean inFlight;
 
   /** The supplier gives the command that is due, or null. */
-  public LeaderTask(Replica replica, Supplier<@Nullable Command<?>> next) {
+  public LeaderTask(StateContext replica, Supplier<@Nullable Command<?>> next) {
     this.replica = replica;
     this.next = next;
   }

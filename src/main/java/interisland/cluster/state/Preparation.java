@@ -20,7 +20,7 @@ public final class Preparation<T> {
   private final CompletableFuture<T> done = new CompletableFuture<>();
   private boolean ripe;
 
-  public Preparation(Replica replica, Supplier<T> work) {
+  public Preparation(StateContext replica, Supplier<T> work) {
     unbegun = new AtomicReference<>(work);
     Loop loop = replica.loop();
     long began = loop.nanos();

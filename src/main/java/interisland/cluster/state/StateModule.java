@@ -20,13 +20,6 @@ public interface StateModule<C extends Command<?>> {
   /** Rebuilds what it keeps in memory, after the store and the zones were replaced. */
   default void reload() {}
 
-  /**
-   * Part of the command that raises {@link Replica#format}, which already returns the new one. It
-   * is called once for each format that the island enters, in order, and never for those up to the
-   * one it was founded in. It must be quick: leave long work to a {@link LeaderTask}.
-   */
-  default void upgrade(int format) {}
-
   /** Ends a log entry, before its view is published. It may still change the state. */
   default void finishEntry() {}
 

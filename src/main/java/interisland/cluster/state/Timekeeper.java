@@ -117,14 +117,14 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   @SuppressWarnings("FutureReturnValueIgnored") // a report that failed is still due
   void reportIfDue() {
     Own node = reporting;
-    if (node == null || state.format() < 2) {
+    if (node == null) {
       return;
     }
     // This is read first, so that a report's elapsed time is the island's and not the machine's.
-    boolean first = agreed == null && state.format() > 2;
+    boolean first = agreed == null;
     AgreedTime.Reading reading = node.clock.read(node.node);
     AgreedTime.Reading sent = inFlight.get();
-    boolean polled = state.format() > 3 && poll.needsReport(node.clock.isInDoubt());
+    boolean polled = poll.needsReport(node.clock.isInDoubt());
     boolean due =
         sent == null
             ? polled || isNews(reading)
@@ -218,8 +218,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     AgreedTime next =
         switch (command) {
           case Report(AgreedTime.Reading reading) ->
-              (known == null ? AgreedTime.from(reading.elapsed()) : known)
-                  .after(reading, voters(), state.format());
+              (known == null ? AgreedTime.from(reading.elapsed()) : known).after(reading, voters());
           case FirstReport report -> known == null ? begin(report) : known;
           case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
         };
@@ -227,7 +226,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
       return 0L;
     }
     save(next);
-    if (command instanceof Report report && state.format() > 3) {
+    if (command instanceof Report report) {
       count(report.reading, next);
     }
     return next.offset();
@@ -264,15 +263,6 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   private static byte[] firstReport(String node) {
     return Keyspace.CLOCK.key(FIRST_REPORTS).text(node).toBytes();
-  }
-
-  @Override
-  public void upgrade(int format) {
-    if (format == 2) {
-      upgradedAt = state.time();
-      state.store().put(UPGRADED_AT, Cbor.encode(upgradedAt));
-      save(AgreedTime.from(upgradedAt));
-    }
   }
 
   private void save(AgreedTime next) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Notices;
@@ -49,13 +49,13 @@ public final class Directory implements StateModule<DirectoryCommand> {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Curves curves;
   private final LeaderTask chore;
   private Notices notices = new Unconnected();
   private volatile @Nullable Rotation loaded;
 
-  public Directory(Replica replica, Curves curves) {
+  public Directory(StateContext replica, Curves curves) {
     this.replica = replica;
     this.curves = curves;
     chore = new LeaderTask(replica, this::due);
@@ -70,14 +70,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
   /** Sets the first contents, at a founding. */
   public void found(Federation federation, List<PartyKey> own) {
     reload();
-    book().found(federation, own);
-    if (replica.format() > 3) {
-      book().expectFullPlan();
-    }
+    federationState().found(federation, own);
+    federationState().expectFullPlan();
   }
 
   public Federation federation() {
-    return book().federation();
+    return federationState().federation();
   }
 
   /** The mission time at which an authority last stated a party's terms, or 0 if none has. */
@@ -86,11 +84,11 @@ public final class Directory implements StateModule<DirectoryCommand> {
   }
 
   public Routes routes() {
-    return book().topology().routes();
+    return federationState().topology().routes();
   }
 
   public Keyring keyring() {
-    return book().topology().keyring();
+    return federationState().topology().keyring();
   }
 
   public DirectoryStatus status() {
@@ -111,7 +109,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
   public Object apply(DirectoryCommand command) {
     Federation before = federation();
     switch (command) {
-      case DirectoryCommand.Replace(Federation federation) -> book().replace(federation);
+      case DirectoryCommand.Replace(Federation federation) -> federationState().replace(federation);
       case DirectoryCommand.Introduce order -> introduce(order);
       case DirectoryCommand.Remove(String party, boolean local) -> {
         requireParty(party);
@@ -141,29 +139,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   @Override
   public void reload() {
-    FederationState book =
+    FederationState federationState =
         new FederationState(
-            replica.island(),
-            replica.store(),
-            curves,
-            replica.alarms(),
-            () -> replica.format() > 2,
-            () -> {});
+            replica.island(), replica.store(), curves, replica.alarms(), () -> true, () -> {});
     // An island forgets its lives only in a restore, which gives it another epoch.
-    Gossip gossip =
-        new Gossip(
-            book,
-            notices,
-            () -> replica.format() > 2 ? replica.epoch() : 0,
-            () -> replica.format() > 3);
-    loaded = new Rotation(book, gossip);
-  }
-
-  @Override
-  public void upgrade(int format) {
-    if (format == 2) {
-      rotation().restartOverlap(replica.elapsed());
-    }
+    Gossip gossip = new Gossip(federationState, notices, () -> replica.epoch(), () -> true);
+    loaded = new Rotation(federationState, gossip);
   }
 
   /** A founding or a restore begins a new life. */
@@ -181,31 +162,28 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   private @Nullable DirectoryCommand due() {
     List<String> parties = gossip().due(replica.clock());
-    if (!parties.isEmpty()
-        || rotation().isDue(replica.format() > 1 ? replica.clock().elapsed() : 0)) {
+    if (!parties.isEmpty() || rotation().isDue(replica.clock().elapsed())) {
       return new DirectoryCommand.Tend(parties);
     }
-    List<String> silent = replica.format() > 3 ? gossip().toRemind() : List.of();
+    List<String> silent = gossip().toRemind();
     return silent.isEmpty() ? null : new DirectoryCommand.Remind(silent);
   }
 
   /** Refuses an order that other parties would take only in part. It changes nothing. */
   public void requireWhole(DirectoryCommand.Introduce order) {
     if (!order.local()) {
-      book().requireWhole(introductions(order));
+      federationState().requireWhole(introductions(order));
     }
   }
 
   private void introduce(DirectoryCommand.Introduce order) {
     List<Statement.Body> bodies = introductions(order);
-    if (replica.format() > 3 && order.local() && order.replaceKeys()) {
-      book().catchUp(bodies, order.file());
+    if (order.local() && order.replaceKeys()) {
+      federationState().catchUp(bodies, order.file());
       gossip().renew(replica.time());
       return;
     }
-    if (replica.format() > 3) {
-      requireWhole(order);
-    }
+    requireWhole(order);
     state(bodies, order.local(), order.file());
   }
 
@@ -229,16 +207,16 @@ public final class Directory implements StateModule<DirectoryCommand> {
                 + "`");
       }
     }
-    return replica.format() > 2 ? Amendments.giversFirst(federation(), bodies) : bodies;
+    return Amendments.giversFirst(federation(), bodies);
   }
 
   private void state(List<Statement.Body> bodies, boolean local, Federation source) {
     if (local) {
-      book().overrule(bodies, source);
+      federationState().overrule(bodies, source);
       // Statements that could not stand before may do so now.
       gossip().renew(replica.time());
     } else {
-      book().publish(bodies, replica.time());
+      federationState().publish(bodies, replica.time());
     }
   }
 
@@ -250,8 +228,8 @@ public final class Directory implements StateModule<DirectoryCommand> {
     }
   }
 
-  private FederationState book() {
-    return rotation().book();
+  private FederationState federationState() {
+    return rotation().federationState();
   }
 
   private Gossip gossip() {

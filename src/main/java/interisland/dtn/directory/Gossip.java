@@ -54,7 +54,7 @@ final class Gossip {
   /** The longest step from one life to the next, in milliseconds of the clock: about 5 hours. */
   private static final long MAX_STRIDE = 1 << 24;
 
-  private final FederationState book;
+  private final FederationState federationState;
   private final LongSupplier chance;
   private final Notices notices;
   private final Batches batches;
@@ -74,15 +74,19 @@ final class Gossip {
    * @param chance gives numbers that this party did not have before it last lost its store
    * @param usesEveryKey whether what opens an exchange is sealed with each of our listed keys
    */
-  Gossip(FederationState book, Notices notices, LongSupplier chance, BooleanSupplier usesEveryKey) {
+  Gossip(
+      FederationState federationState,
+      Notices notices,
+      LongSupplier chance,
+      BooleanSupplier usesEveryKey) {
     this.usesEveryKey = usesEveryKey;
-    this.book = book;
+    this.federationState = federationState;
     this.chance = chance;
     this.notices = notices;
-    batches = new Batches(book.store);
-    byte[] saved = book.store.get(LIFE);
+    batches = new Batches(federationState.store);
+    byte[] saved = federationState.store.get(LIFE);
     life = saved == null ? 0 : new ByteReader(saved).varint();
-    book.store.scanPrefix(
+    federationState.store.scanPrefix(
         Keyspace.DIRECTORY.key(PEERS).toBytes(),
         (_, row) -> {
           GossipState peer = Cbor.decode(row, GossipState.class);
@@ -118,7 +122,7 @@ final class Gossip {
 
   private void begin(long next, Consumer<GossipState> forget) {
     life = next;
-    book.store.put(LIFE, new ByteWriter().varint(life).toBytes());
+    federationState.store.put(LIFE, new ByteWriter().varint(life).toBytes());
     for (GossipState peer : peers.values()) {
       forget.accept(peer);
       save(peer);
@@ -127,9 +131,10 @@ final class Gossip {
 
   /** The parties that have not said that they know our present keys. */
   List<String> unawareOfKeys() {
-    long version = book.keysVersion(book.self);
-    return book.federation().parties().stream()
-        .filter(party -> party.kind() != Party.Kind.AGENT && !party.name().equals(book.self))
+    long version = federationState.keysVersion(federationState.self);
+    return federationState.federation().parties().stream()
+        .filter(
+            party -> party.kind() != Party.Kind.AGENT && !party.name().equals(federationState.self))
         .map(Party::name)
         .filter(name -> peer(name).keysKnown < version)
         .toList();
@@ -137,7 +142,9 @@ final class Gossip {
 
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
-    return neighbours().stream().filter(name -> peer(name).confirmed < book.log.end()).toList();
+    return neighbours().stream()
+        .filter(name -> peer(name).confirmed < federationState.log.end())
+        .toList();
   }
 
   /** The parties that {@link #send} should be called for now. */
@@ -147,7 +154,9 @@ final class Gossip {
         .distinct()
         .filter(
             name ->
-                book.topology().knows(name) && isDue(peer(name), clock) && notices.canReach(name))
+                federationState.topology().knows(name)
+                    && isDue(peer(name), clock)
+                    && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
   }
@@ -158,34 +167,39 @@ final class Gossip {
     reminded.keySet().retainAll(silent);
     return silent.stream()
         .sorted()
-        .filter(name -> reminded.getOrDefault(name, 0L) < book.log.end() && notices.canReach(name))
+        .filter(
+            name ->
+                reminded.getOrDefault(name, 0L) < federationState.log.end()
+                    && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
   }
 
   /** Custody holds it until the neighbour has it, so it is not repeated. */
   void remind(String neighbour) {
-    Batches.cut(book.log, 0).forEach(fragment -> post(CustodyQueue.reminders(neighbour), fragment));
-    reminded.put(neighbour, book.log.end());
+    Batches.cut(federationState.log, 0)
+        .forEach(fragment -> post(CustodyQueue.reminders(neighbour), fragment));
+    reminded.put(neighbour, federationState.log.end());
   }
 
   void send(String party, long now) {
     GossipState peer = peer(party);
     boolean repeat = !hasNews(peer);
-    if (neighbours().contains(party) && peer.confirmed < book.log.end()) {
+    if (neighbours().contains(party) && peer.confirmed < federationState.log.end()) {
       Batches.cut(
-              book.log, Math.max(0, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed)))
+              federationState.log,
+              Math.max(0, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed)))
           .forEach(fragment -> post(party, fragment));
-      peer.sent = book.log.end();
+      peer.sent = federationState.log.end();
     }
     if (awaitsKeys(peer)) {
       post(party, new Notice.KeysQuestion());
-      peer.keysAsked = book.keysVersion(book.self);
+      peer.keysAsked = federationState.keysVersion(federationState.self);
     }
     peer.repeats = repeat ? peer.repeats + 1 : 0;
     peer.sentAt = now;
     if (peer.repeats >= REPEATS_BEFORE_ALARM) {
-      book.alarms.raise(
+      federationState.alarms.raise(
           UNANSWERED,
           party,
           "it does not acknowledge the parties, keys and plans that it is sent again and again."
@@ -196,7 +210,7 @@ final class Gossip {
 
   /** Takes a notice, which may hold anything. */
   void receive(Packet packet) {
-    Topology topology = book.topology();
+    Topology topology = federationState.topology();
     String from = topology.name(packet.source()).orElse("");
     byte[] plain = topology.keyring().open(from, Notice.context(), packet.sealed()).orElse(null);
     if (plain == null) {
@@ -206,10 +220,12 @@ final class Gossip {
     try {
       receive(peer, Notice.read(plain));
     } catch (MalformedException e) {
-      book.alarms.report("bad-letter", from, "a notice was discarded: " + e.getMessage());
+      federationState.alarms.report(
+          "bad-letter", from, "a notice was discarded: " + e.getMessage());
     }
-    if (!awaitsKeys(peer) && (peer.confirmed >= book.log.end() || !neighbours().contains(from))) {
-      book.alarms.clear(UNANSWERED, from);
+    if (!awaitsKeys(peer)
+        && (peer.confirmed >= federationState.log.end() || !neighbours().contains(from))) {
+      federationState.alarms.clear(UNANSWERED, from);
     }
     save(peer);
   }
@@ -231,7 +247,8 @@ final class Gossip {
       case Notice.Piece fragment -> read(peer, fragment);
       case Notice.Ack ack -> {
         if (ack.theirLife() == life) {
-          peer.confirmed = Math.max(peer.confirmed, Math.min(ack.position(), book.log.end()));
+          peer.confirmed =
+              Math.max(peer.confirmed, Math.min(ack.position(), federationState.log.end()));
         } else if (ack.theirLife() > life) {
           begin(after(ack.theirLife()), GossipState::restart);
         }
@@ -239,7 +256,9 @@ final class Gossip {
       case Notice.KeysQuestion _ -> answerKeys(peer.name);
       case Notice.KeysAnswer answer ->
           peer.keysKnown =
-              Math.max(peer.keysKnown, Math.min(answer.version(), book.keysVersion(book.self)));
+              Math.max(
+                  peer.keysKnown,
+                  Math.min(answer.version(), federationState.keysVersion(federationState.self)));
     }
   }
 
@@ -250,9 +269,9 @@ final class Gossip {
         batch.isPresent();
         batch = batches.take(peer.name, peer.read)) {
       for (Statement.Signed signed : batch.get().statements()) {
-        if (book.accept(peer.name, signed).orElse(null) instanceof Statement.Keys keys
+        if (federationState.accept(peer.name, signed).orElse(null) instanceof Statement.Keys keys
             && keys.keys().size() > 1
-            && !keys.name().equals(book.self)) {
+            && !keys.name().equals(federationState.self)) {
           answerKeys(keys.name());
         }
       }
@@ -265,21 +284,21 @@ final class Gossip {
   }
 
   private void answerKeys(String party) {
-    post(party, new Notice.KeysAnswer(book.keysVersion(party)));
+    post(party, new Notice.KeysAnswer(federationState.keysVersion(party)));
   }
 
   private boolean isAnnouncing() {
-    return book.ownKeys().size() > 1 && book.switchedAt() == 0;
+    return federationState.ownKeys().size() > 1 && federationState.switchedAt() == 0;
   }
 
   private boolean awaitsKeys(GossipState peer) {
-    return isAnnouncing() && peer.keysKnown < book.keysVersion(book.self);
+    return isAnnouncing() && peer.keysKnown < federationState.keysVersion(federationState.self);
   }
 
   private boolean hasNews(GossipState peer) {
     return (neighbours().contains(peer.name)
-            && Math.max(peer.sent, peer.confirmed) < book.log.end())
-        || (awaitsKeys(peer) && peer.keysAsked < book.keysVersion(book.self));
+            && Math.max(peer.sent, peer.confirmed) < federationState.log.end())
+        || (awaitsKeys(peer) && peer.keysAsked < federationState.keysVersion(federationState.self));
   }
 
   private boolean isDue(GossipState peer, MissionClock clock) {
@@ -291,20 +310,21 @@ final class Gossip {
     long wait = MARGIN_MS * ((1L << Math.min(peer.repeats, MAX_DOUBLINGS)) - 1);
     return now > peer.sentAt + margin + wait
         && now
-            > book.topology()
+            > federationState
+                    .topology()
                     .routes()
-                    .roundTrip(book.self, peer.name, peer.sentAt + margin)
+                    .roundTrip(federationState.self, peer.name, peer.sentAt + margin)
                     .orElse(0)
                 + wait;
   }
 
   /** The custodians that we have contacts with, straight or through agents. */
   private SortedSet<String> neighbours() {
-    Topology topology = book.topology();
+    Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
       indexed = topology;
       neighbours = new TreeSet<>();
-      Set<String> seen = new HashSet<>(List.of(book.self));
+      Set<String> seen = new HashSet<>(List.of(federationState.self));
       for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
         for (String next : topology.routes().plan().neighbours(open.remove())) {
           if (seen.add(next)) {
@@ -320,12 +340,12 @@ final class Gossip {
   }
 
   private void post(String party, Notice.Body body) {
-    post(new CustodyQueue(Packet.NOTICE_PRIORITY, party, book.self), body);
+    post(new CustodyQueue(Packet.NOTICE_PRIORITY, party, federationState.self), body);
   }
 
   private void post(CustodyQueue lane, Notice.Body body) {
     String party = lane.destination();
-    Topology topology = book.topology();
+    Topology topology = federationState.topology();
     if (topology.knows(party)) {
       // After a loss of state at either end, there is no telling which of our keys it accepts.
       boolean opening =
@@ -334,7 +354,8 @@ final class Gossip {
       for (Keyring voice :
           opening && usesEveryKey.getAsBoolean() ? usual.voices() : List.of(usual)) {
         byte[] sealed = voice.seal(party, Notice.context(), new Notice(life, body).toBytes());
-        Packet packet = Packet.notice(topology.number(book.self), topology.number(party), sealed);
+        Packet packet =
+            Packet.notice(topology.number(federationState.self), topology.number(party), sealed);
         notices.send(lane, packet);
       }
     }
@@ -352,6 +373,7 @@ final class Gossip {
 
   private void save(GossipState peer) {
     peers.put(peer.name, peer);
-    book.store.put(Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));
+    federationState.store.put(
+        Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));
   }
 }

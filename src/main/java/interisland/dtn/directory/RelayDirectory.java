@@ -34,7 +34,7 @@ public final class RelayDirectory {
   /** What the files said when they were last taken. */
   private record Taken(Federation federation, String newestKey) {}
 
-  private final FederationState book;
+  private final FederationState federationState;
   private final MissionClock clock;
   private final RandomGenerator random;
 
@@ -57,19 +57,20 @@ public final class RelayDirectory {
     random = node.random();
     byte[] saved = store.get(ELAPSED);
     lead = saved == null ? 0 : Cbor.decode(saved, Long.class) - clock.elapsed();
-    book = new FederationState(name, store, curves, node.alarms(), () -> true, this::changed);
-    if (!book.isFounded()) {
+    federationState =
+        new FederationState(name, store, curves, node.alarms(), () -> true, this::changed);
+    if (!federationState.isFounded()) {
       remember(file, keys.getFirst());
-      book.found(file, keys);
-      book.expectFullPlan();
+      federationState.found(file, keys);
+      federationState.expectFullPlan();
     }
   }
 
   /** Each start is a new life, as the disk may be older than what we have confirmed. */
   public void start(Notices notices, Consumer<Topology> changes) {
-    Gossip gossip = new Gossip(book, notices, random::nextLong, () -> true);
-    rotation = new Rotation(book, gossip);
-    if (book.store.get(ELAPSED) == null) {
+    Gossip gossip = new Gossip(federationState, notices, random::nextLong, () -> true);
+    rotation = new Rotation(federationState, gossip);
+    if (federationState.store.get(ELAPSED) == null) {
       rotation.restartOverlap(elapsed());
     }
     listener = changes;
@@ -78,7 +79,7 @@ public final class RelayDirectory {
   }
 
   public Topology topology() {
-    return book.topology();
+    return federationState.topology();
   }
 
   public DirectoryStatus status() {
@@ -90,7 +91,7 @@ public final class RelayDirectory {
     long elapsed = elapsed();
     if (elapsed - savedElapsed > SAVE_ELAPSED_MS) {
       savedElapsed = elapsed;
-      book.store.put(ELAPSED, Cbor.encode(elapsed));
+      federationState.store.put(ELAPSED, Cbor.encode(elapsed));
     }
     rotation().advance(elapsed);
     rotation().gossip().due(clock).forEach(party -> rotation().gossip().send(party, clock.now()));
@@ -103,7 +104,7 @@ public final class RelayDirectory {
    * begins a rotation.
    */
   public void take(Federation file, List<PartyKey> keys) {
-    Taken last = Cbor.decode(requireNonNull(book.store.get(LAST_FILES)), Taken.class);
+    Taken last = Cbor.decode(requireNonNull(federationState.store.get(LAST_FILES)), Taken.class);
     List<Statement.Body> edits = new ArrayList<>();
     for (Party party : last.federation().parties()) {
       if (file.party(party.name()) == null) {
@@ -120,18 +121,20 @@ public final class RelayDirectory {
     PartyKey newest = keys.getLast();
     String text = newest.publicKey().text();
     if (!edits.isEmpty()) {
-      book.hold(
+      federationState.hold(
           keys.stream()
               .filter(
                   key ->
-                      requireNonNull(file.party(book.self)).keys().contains(key.publicKey().text()))
+                      requireNonNull(file.party(federationState.self))
+                          .keys()
+                          .contains(key.publicKey().text()))
               .toList());
-      book.overrule(edits, file);
+      federationState.overrule(edits, file);
       rotation().gossip().renew(clock.now());
     }
-    if (!text.equals(last.newestKey()) && !book.ownKeys().contains(text)) {
-      if (book.switchedAt() != 0) {
-        book.retireKeys();
+    if (!text.equals(last.newestKey()) && !federationState.ownKeys().contains(text)) {
+      if (federationState.switchedAt() != 0) {
+        federationState.retireKeys();
       }
       rotation().begin(newest.privateText());
     }
@@ -139,7 +142,7 @@ public final class RelayDirectory {
   }
 
   private boolean isNewer(Federation file, String subject) {
-    return file.version(subject) > book.federation().version(subject);
+    return file.version(subject) > federationState.federation().version(subject);
   }
 
   /**
@@ -147,14 +150,15 @@ public final class RelayDirectory {
    * written by hand, so only a retired key shows its age.
    */
   private boolean isOutdated(Federation file, Statement.Body body) {
-    return file.version(body.subject()) < book.federation().version(body.subject())
+    return file.version(body.subject()) < federationState.federation().version(body.subject())
         && (!file.versions().isEmpty()
             || (body instanceof Statement.Keys keys
-                && RetiredKeys.load(book.store).areRevivedBy(keys, book.federation())));
+                && RetiredKeys.load(federationState.store)
+                    .areRevivedBy(keys, federationState.federation())));
   }
 
   private void remember(Federation file, PartyKey newest) {
-    book.store.put(
+    federationState.store.put(
         LAST_FILES, Cbor.encode(new Taken(file.withAuthority(), newest.publicKey().text())));
   }
 
@@ -163,7 +167,7 @@ public final class RelayDirectory {
   }
 
   private void changed() {
-    listener.accept(book.topology());
+    listener.accept(federationState.topology());
   }
 
   private Rotation rotation() {

@@ -10,38 +10,38 @@ import java.util.List;
  * is announced under the old. Once every party has confirmed it, we speak with it. The old one is
  * retired when what was sealed or signed with it has had time to arrive.
  */
-record Rotation(FederationState book, Gossip gossip) {
+record Rotation(FederationState federationState, Gossip gossip) {
   /** Outlasts a conjunction, and the life of a bundle in an agent's store. */
   static final long OVERLAP_MS = Duration.ofDays(45).toMillis();
 
   void begin(String privateKey) {
-    if (book.ownKeys().size() > 1) {
+    if (federationState.ownKeys().size() > 1) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "a rotation is under way; `interisland keys show` says what it waits for");
     }
-    book.announceKey(privateKey);
+    federationState.announceKey(privateKey);
   }
 
   boolean isDue(long elapsed) {
     return isUnderWay()
-        && (book.switchedAt() == 0
+        && (federationState.switchedAt() == 0
             ? gossip.unawareOfKeys().isEmpty()
-            : elapsed >= book.switchedAt() + OVERLAP_MS);
+            : elapsed >= federationState.switchedAt() + OVERLAP_MS);
   }
 
   void advance(long elapsed) {
-    if (isDue(elapsed) && book.switchedAt() == 0) {
-      book.switchKey(elapsed);
+    if (isDue(elapsed) && federationState.switchedAt() == 0) {
+      federationState.switchKey(elapsed);
     } else if (isDue(elapsed)) {
-      book.retireKeys();
+      federationState.retireKeys();
     }
   }
 
   /** An overlap that was timed by the clock begins again, in elapsed time. */
   void restartOverlap(long elapsed) {
-    if (book.switchedAt() != 0) {
-      book.switchKey(elapsed);
+    if (federationState.switchedAt() != 0) {
+      federationState.switchKey(elapsed);
     }
   }
 
@@ -53,30 +53,33 @@ record Rotation(FederationState book, Gossip gossip) {
           "there is no old key to retire; `interisland keys rotate` makes a new one");
     }
     List<String> unaware = gossip.unawareOfKeys();
-    if (!force && book.switchedAt() == 0 && !unaware.isEmpty()) {
+    if (!force && federationState.switchedAt() == 0 && !unaware.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the new key is not yet confirmed by "
               + String.join(", ", unaware)
               + ". With --force, a neighbour among them is cut off until its operator enters the new key");
     }
-    book.retireKeys();
+    federationState.retireKeys();
   }
 
   /** The offset is mission time less elapsed time. */
   DirectoryStatus status(long offset) {
-    boolean switched = book.switchedAt() != 0;
+    boolean switched = federationState.switchedAt() != 0;
     return new DirectoryStatus(
-        book.ownKeys(),
+        federationState.ownKeys(),
         !isUnderWay() ? "none" : switched ? "switched" : "announced",
         isUnderWay() && !switched ? gossip.unawareOfKeys() : List.of(),
-        switched ? Instant.ofEpochMilli(book.switchedAt() + OVERLAP_MS + offset).toString() : null,
-        book.federation().version(Statement.PLAN),
-        book.federation().parties().size(),
+        switched
+            ? Instant.ofEpochMilli(federationState.switchedAt() + OVERLAP_MS + offset).toString()
+            : null,
+        federationState.federation().version(Statement.PLAN),
+        federationState.federation().parties().size(),
         gossip.neighboursBehind());
   }
 
   private boolean isUnderWay() {
-    return book.ownKeys().size() > 1 && book.holds(book.ownKeys().getLast());
+    return federationState.ownKeys().size() > 1
+        && federationState.holds(federationState.ownKeys().getLast());
   }
 }

@@ -1,7 +1,7 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.link.MulticastPacket;
 import interisland.dtn.link.MulticastSplitter;
 import interisland.dtn.link.Topology;
@@ -23,11 +23,11 @@ final class Multicast {
   /** A shorter body costs little more than a cover, and saves each last hop a second packet. */
   private static final int WORTH_ENCLOSING_BYTES = 200;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final StreamState mail;
   private final StreamTable correspondents;
 
-  Multicast(Replica replica, StreamState mail, StreamTable correspondents) {
+  Multicast(StateContext replica, StreamState mail, StreamTable correspondents) {
     this.replica = replica;
     this.mail = mail;
     this.correspondents = correspondents;
@@ -75,7 +75,7 @@ final class Multicast {
         body.length < WORTH_ENCLOSING_BYTES
             ? null
             : known.keyring().encrypt(occasion(heads.firstKey(), channel), fragments);
-    boolean once = text != null && replica.format() > 1;
+    boolean once = text != null;
     long shared = once ? correspondents.bodies.keep(fragments, heads.size()) : 0;
     List<MulticastPacket.Addressee> streamFrames = new ArrayList<>();
     heads.forEach(

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.Loop;
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Link;
 import interisland.dtn.link.Packet;
@@ -73,7 +73,7 @@ final class PacketBuffer implements Link.Keeper {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Loop loop;
   private final Supplier<Topology> topology;
   private final Runnable renewTopology;
@@ -84,7 +84,7 @@ final class PacketBuffer implements Link.Keeper {
   private long term;
 
   PacketBuffer(
-      Replica replica,
+      StateContext replica,
       Loop loop,
       long proposer,
       Supplier<Topology> topology,
@@ -196,9 +196,6 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   private TransportCommand command(List<Arrival> batch, Line line) {
-    if (replica.format() < 2) {
-      return new TransportCommand.Receive(proposer, batch);
-    }
     Reassembly assembly = new Reassembly(topology.get());
     for (int i = 0;
         i < batch.size() && !assembly.hasMessagesOf(BATCH_FRAGMENTS * scale(line));

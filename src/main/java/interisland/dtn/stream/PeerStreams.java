@@ -47,9 +47,9 @@ final class PeerStreams {
     }
 
     /** The first unacknowledged fragment has changed. */
-    void advanced(long time, int format) {
+    void advanced(long time) {
       stalledSince = time;
-      unacknowledgedSince = format > 3 && !unacknowledged.isEmpty() ? time : 0;
+      unacknowledgedSince = !unacknowledged.isEmpty() ? time : 0;
     }
 
     /** An estimate, which is too low for a round trip after a restart. */
@@ -110,8 +110,8 @@ final class PeerStreams {
     return Math.max(ourEpoch, startedOverAt);
   }
 
-  void heardEpoch(long epoch, int format) {
-    if (theirEpoch == 0 && format > 3) {
+  void heardEpoch(long epoch) {
+    if (theirEpoch == 0) {
       channels.forEach(streams -> streams.unnamedBelow = streams.next);
     }
     theirEpoch = epoch;

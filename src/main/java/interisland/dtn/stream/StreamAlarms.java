@@ -1,24 +1,24 @@
 package interisland.dtn.stream;
 
 import interisland.base.health.Stalls;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import java.util.function.Supplier;
 
 /** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
 final class StreamAlarms {
-  private final Replica replica;
+  private final StateContext replica;
   private final Supplier<AckForecast> outlook;
   private final Stalls outgoing;
   private final Stalls incoming;
 
-  StreamAlarms(Replica replica, Supplier<AckForecast> outlook) {
+  StreamAlarms(StateContext replica, Supplier<AckForecast> outlook) {
     this.replica = replica;
     this.outlook = outlook;
     outgoing = new Stalls(replica.alarms(), "unacknowledged");
     incoming = new Stalls(replica.alarms(), "stream-gap");
   }
 
-  static void raiseRolledBack(Replica replica, String island) {
+  static void raiseRolledBack(StateContext replica, String island) {
     replica
         .alarms()
         .raise(

@@ -1,7 +1,7 @@
 package interisland.dtn.stream;
 
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.link.ClockSteps;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.CustodyQueue;
@@ -27,7 +27,7 @@ final class StreamLeader {
   /** Reminders last as long as the streams that they watch, which an epoch replaces. */
   private record Watch(List<PeerStreams.Streams> streams, List<RetransmitTimer> reminders) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Supplier<Topology> topology;
   private final StreamTable correspondents;
   private final Custody custody;
@@ -41,7 +41,7 @@ final class StreamLeader {
   private long remindedAt;
 
   StreamLeader(
-      Replica replica,
+      StateContext replica,
       Supplier<Topology> topology,
       StreamTable correspondents,
       Custody custody,

@@ -7,7 +7,8 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.FadingAlarms;
-import interisland.cluster.state.Replica;
+import interisland.cluster.raft.ReplicatedMachine;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Packet;
@@ -62,7 +63,7 @@ final class StreamState {
 
   private static final Logger LOG = LoggerFactory.getLogger(StreamState.class);
 
-  private final Replica replica;
+  private final StateContext replica;
   private final KeyAlarms keyAlarms;
   private final StreamTable correspondents;
   private final SharedPayloads sharedPayloads;
@@ -76,7 +77,7 @@ final class StreamState {
   private long spent;
 
   StreamState(
-      Replica replica,
+      StateContext replica,
       StreamTable correspondents,
       Supplier<Topology> topology,
       Custody custody,
@@ -134,7 +135,7 @@ final class StreamState {
     PeerStreams.Streams streams = them.on(channel);
     streams.addFragment(bytes.length + Packet.MAX_BYTES - PIECE_BYTES);
     if (streams.unacknowledged.size() == 1) {
-      streams.advanced(replica.time(), replica.format());
+      streams.advanced(replica.time());
     }
     return putInOutbox(
         them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
@@ -239,7 +240,7 @@ final class StreamState {
   }
 
   void spend(long work) {
-    spent += replica.format() > 1 ? work : 0;
+    spent += work;
   }
 
   private void receive(Run run) {
@@ -284,10 +285,8 @@ final class StreamState {
     if (streamFrame.epoch() > them.theirEpoch && them.theirEpoch != 0) {
       correspondents.restart(them, true);
     }
-    them.heardEpoch(streamFrame.epoch(), replica.format());
-    if (replica.format() > 3 || (replica.format() > 1 && streamFrame.format() > 1)) {
-      them.theirFormat = Math.max(them.theirFormat, streamFrame.format());
-    }
+    them.heardEpoch(streamFrame.epoch());
+    them.theirFormat = Math.max(them.theirFormat, streamFrame.format());
     them.heardAt = replica.time();
     them.unansweredSince = 0;
     if (them.owesRestart) {
@@ -303,9 +302,7 @@ final class StreamState {
       them.owesAck |= streamFrame.theirEpoch() < them.announcedEpoch();
       // A wrong clock can give an earlier life the later epoch, but they would never have
       // acknowledged this one then.
-      if (streamFrame.theirEpoch() < them.announcedEpoch()
-          || them.acks == 0
-          || replica.format() < 4) {
+      if (streamFrame.theirEpoch() < them.announcedEpoch() || them.acks == 0) {
         announceEarlierEpoch(them);
       }
       if (streamFrame.theirEpoch() > them.announcedEpoch()) {
@@ -367,7 +364,7 @@ final class StreamState {
         }
       }
       if (them.on(channel).settled() > settled) {
-        them.on(channel).advanced(replica.time(), replica.format());
+        them.on(channel).advanced(replica.time());
         correspondents.bodies.release(them, channel, settled, them.on(channel).settled());
       }
     }
@@ -435,12 +432,12 @@ final class StreamState {
           them.island,
           "a " + channel + " message was discarded, and is asked for again: " + e.getMessage(),
           replica.clock().now());
-      if (reader != null && replica.format() > 1) {
+      if (reader != null) {
         reader.discarded(them.island);
       }
     }
     boolean feed = channel == Transport.Channel.DELTA || channel == Transport.Channel.COPY;
-    budget -= feed && replica.format() > 1 ? spent / FEED_DISCOUNT : spent;
+    budget -= feed ? spent / FEED_DISCOUNT : spent;
   }
 
   byte[] seal(PeerStreams them, StreamFrame.Body body) {
@@ -451,7 +448,8 @@ final class StreamState {
   }
 
   private StreamFrame streamFrame(PeerStreams them, StreamFrame.Body body) {
-    return new StreamFrame(them.announcedEpoch(), them.theirEpoch, replica.format(), body);
+    return new StreamFrame(
+        them.announcedEpoch(), them.theirEpoch, ReplicatedMachine.NEWEST_FORMAT, body);
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {
@@ -468,11 +466,9 @@ final class StreamState {
     }
     replica.alarms().clear("no-key", them.island);
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
-    if (replica.format() > 1 && body instanceof StreamFrame.Piece fragment) {
+    if (body instanceof StreamFrame.Piece fragment) {
       byte[] reference = Outgoing.reference(them.island, streamFrame(them, fragment), fragment);
-      if (replica.format() > 2) {
-        reference = Outgoing.withKeys(reference, known.keyring().keyIds(them.island));
-      }
+      reference = Outgoing.withKeys(reference, known.keyring().keyIds(them.island));
       offer.accept(lane, custody.addReference(lane, reference));
     } else {
       long self = known.number(known.self());
@@ -486,7 +482,7 @@ final class StreamState {
    * Once we have started over with an island, it takes even our present epoch for an earlier one.
    */
   private void announceEarlierEpoch(PeerStreams them) {
-    if (replica.format() > 2 && them.startedOverAt == 0) {
+    if (them.startedOverAt == 0) {
       readers.values().stream().distinct().forEach(reader -> reader.knewEarlierEpoch(them.island));
     }
   }

@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +22,12 @@ final class StreamTable {
   private static final byte[] RAN_BEFORE = Keyspace.POST.key(11).toBytes();
 
   final SharedBodies bodies;
-  private final Replica replica;
+  private final StateContext replica;
   private final Map<String, PeerStreams> all = new TreeMap<>();
   private final Map<String, PeerStreams> changed = new TreeMap<>();
   private final Map<String, PeerStreams> busy = new TreeMap<>();
 
-  StreamTable(Replica replica) {
+  StreamTable(StateContext replica) {
     this.replica = replica;
     bodies = new SharedBodies(replica.store());
   }
@@ -75,29 +75,16 @@ final class StreamTable {
   }
 
   void noteEarlierLife() {
-    if (replica.format() > 3) {
-      replica.store().put(RAN_BEFORE, new byte[0]);
-    }
+    replica.store().put(RAN_BEFORE, new byte[0]);
   }
 
   /** Whether we may have read messages of theirs, and have forgotten which. */
   boolean mayHaveForgotten(PeerStreams them) {
-    return replica.format() > 3
-        && (them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null);
+    return (them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null);
   }
 
   boolean needsAck(PeerStreams them) {
     return them.owesAck || them.ourEpoch != replica.epoch();
-  }
-
-  int format(String island) {
-    PeerStreams them = all.get(island);
-    return them == null ? 1 : Math.clamp(them.theirFormat, 1, replica.format());
-  }
-
-  boolean knowsFormat(String island) {
-    PeerStreams them = all.get(island);
-    return them != null && them.theirFormat != 0;
   }
 
   long unacknowledged(String island, Transport.Channel channel) {

@@ -6,7 +6,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dtn.link.Arrival;
 import interisland.dtn.link.ConvergenceLayer;
@@ -55,7 +55,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Supplier<Federation> federation;
   private final Supplier<Routes> routes;
   private final Supplier<Keyring> keyring;
@@ -77,7 +77,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   /** The suppliers read replicated state, and give the same objects until it changes. */
   public StreamTransport(
-      Replica replica,
+      StateContext replica,
       Supplier<Federation> federation,
       Supplier<Routes> routes,
       Supplier<Keyring> keyring) {
@@ -116,16 +116,6 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public Optional<String> receive(byte[] datagram) {
     Running now = running;
     return now == null ? Optional.empty() : now.link.receive(datagram);
-  }
-
-  @Override
-  public int format(String island) {
-    return correspondents.format(island);
-  }
-
-  @Override
-  public boolean isKnownToBeBelow(String island, int format) {
-    return correspondents.knowsFormat(island) && format(island) < format;
   }
 
   @Override
@@ -305,16 +295,6 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     loaded = true;
   }
 
-  /** Even an idle correspondent is told, by an acknowledgement. */
-  @Override
-  public void upgrade(int format) {
-    for (PeerStreams each : List.copyOf(correspondents.all())) {
-      PeerStreams them = correspondents.change(each.island);
-      them.owesAck = true;
-      them.channels.forEach(streams -> streams.advanced(streams.stalledSince, format));
-    }
-  }
-
   @Override
   public void flush() {
     custody.flush();
@@ -381,7 +361,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   private void admit(TransportCommand.Admit command) {
     List<Boolean> kept = command.sealed().stream().map(this::keep).toList();
-    mail.deliver(command.runs(), replica.format() < 2 ? Channel.REPLY : Channel.COPY);
+    mail.deliver(command.runs(), Channel.COPY);
     Running now = running;
     if (now != null) {
       now.loop.execute(

@@ -62,19 +62,6 @@ public interface Transport {
   }
 
   /**
-   * The highest format that an island has said it reads, and this one writes: 1 until then, and
-   * again after that island is {@link Reader#restarted restarted}. It is replicated.
-   */
-  default int format(String island) {
-    return 1;
-  }
-
-  /** Whether an island has been heard from, and what it sent was in a lower format than this. */
-  default boolean isKnownToBeBelow(String island, int format) {
-    return false;
-  }
-
-  /**
    * For a reader whose message took more work than its size suggests, so that fewer share a
    * command. {@link #WORK_A_COMMAND} is about 10 ms.
    */

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.AgreedTime;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
@@ -54,7 +54,7 @@ final class Fetcher {
 
   private final Agenda refreshing;
   private final Agenda retrying;
-  private final Replica replica;
+  private final StateContext replica;
   private final Outside outside;
   private final OutsideZone zone;
   private final WayOut way;
@@ -75,7 +75,7 @@ final class Fetcher {
   private @Nullable String trouble;
   private boolean closed;
 
-  Fetcher(Replica replica, Outside outside, OutsideZone zone, DnsClient client, long lead) {
+  Fetcher(StateContext replica, Outside outside, OutsideZone zone, DnsClient client, long lead) {
     this.replica = replica;
     this.outside = outside;
     this.zone = zone;
@@ -150,9 +150,6 @@ final class Fetcher {
     if ((trouble == null) != (outside.trouble(zone.apex) == null)) {
       return led(new OutsideCommand.Health(zone.apex, trouble));
     }
-    if (replica.format() < 4) {
-      return null;
-    }
     long oldest = outside.asStated(zone, confirmations.earliest(replica.clock().now()));
     long stepMs = Math.clamp(bound() / 16, 100, 60_000);
     return Math.abs(oldest - zone.zone().info().confirmedAt()) < stepMs
@@ -186,7 +183,7 @@ final class Fetcher {
       streaks.remove(name);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
-    if (replica.format() > 1 && LocalZones.covers(zone.apex, name)) {
+    if (LocalZones.covers(zone.apex, name)) {
       return commit(new OutsideCommand.Drop(zone.apex, name), Agenda.Next.NEVER);
     }
     if (entry.abandoned()) {
@@ -195,12 +192,7 @@ final class Fetcher {
     long beganAt = replica.clock().now();
     long successesAtStart = successes;
     return new Inquiry(
-            client,
-            way,
-            replica.zones().snapshot(),
-            name,
-            zone.zone().verdict(name) != null,
-            replica.format())
+            client, way, replica.zones().snapshot(), name, zone.zone().verdict(name) != null)
         .run()
         .handleAsync(
             (finding, failure) -> {
@@ -276,7 +268,7 @@ final class Fetcher {
         return store(renewal, succeed(finding));
       }
       // Before format 4, storing a part would make the whole name fresh.
-      if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE) || replica.format() < 4) {
+      if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE)) {
         return fail(firstFailure(finding));
       }
       var _ = succeed(finding);
@@ -430,7 +422,7 @@ final class Fetcher {
   }
 
   private OutsideCommand led(OutsideCommand command) {
-    return replica.format() < 4 ? command : new OutsideCommand.Led(lead, command);
+    return new OutsideCommand.Led(lead, command);
   }
 
   private CompletableFuture<Agenda.Next> commit(OutsideCommand command, Agenda.Next next) {

@@ -1,6 +1,6 @@
 package interisland.external.resolver;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.external.xfr.DnsClient;
 import interisland.replication.partial.Turn;
@@ -12,7 +12,7 @@ public final class Fetchers {
   private static final long TICK_MS = 50;
   private static final long NONE = -1;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Outside outside;
   private final DnsClient client;
   private final Map<Name, Fetcher> fetchers = new TreeMap<>();
@@ -22,7 +22,7 @@ public final class Fetchers {
 
   private boolean claiming;
 
-  public Fetchers(Replica replica, Outside outside, DnsClient client) {
+  public Fetchers(StateContext replica, Outside outside, DnsClient client) {
     this.replica = replica;
     this.outside = outside;
     this.client = client;
@@ -64,7 +64,7 @@ public final class Fetchers {
       stop();
       return;
     }
-    if (replica.format() > 3 && !outside.zones().isEmpty() && lead != outside.leadNumber()) {
+    if (!outside.zones().isEmpty() && lead != outside.leadNumber()) {
       takeTheLead();
       return;
     }

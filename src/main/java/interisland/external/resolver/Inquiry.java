@@ -36,7 +36,7 @@ import org.xbill.DNS.Type;
  * @param zones the island's, by which an override's denial is known
  * @param held if so, an expired reply for a type other than A counts as that type's failure
  */
-record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean held, int format) {
+record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean held) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
@@ -125,7 +125,7 @@ record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean hel
       }
     }
     if (denied && failures.isEmpty()) {
-      return new Finding(way.denial(name, format), ttlS, failures, denied, stale);
+      return new Finding(way.denial(name), ttlS, failures, denied, stale);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);

@@ -4,7 +4,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -13,6 +13,7 @@ import interisland.external.resolver.OutsideZone.Rank;
 import interisland.external.xfr.MirroredTable;
 import interisland.federation.Federation;
 import interisland.origin.zones.Endings;
+import interisland.replication.partial.NameResolver;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.Turn;
 import interisland.zone.Verdict;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /** The replicated side of an island's ways out. The state loop owns it. */
-public final class Outside implements StateModule<OutsideCommand>, Partials.Resolver {
+public final class Outside implements StateModule<OutsideCommand>, NameResolver {
   public static final int MAX_WAYS = 100;
   private static final byte[] LEAD = Keyspace.OUTSIDE.key(4).toBytes();
   private static final int TRIM_AT_ONCE = 500;
@@ -58,7 +59,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     default void dropped(Name apex, Name name) {}
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Endings endings;
   private final Partials partials;
   private final Supplier<Federation> federation;
@@ -73,7 +74,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
 
   /** {@code infoChanged} hears when a zone is added or its bound changes. */
   public Outside(
-      Replica replica,
+      StateContext replica,
       Ledger ledger,
       Partials partials,
       Supplier<Federation> federation,
@@ -147,7 +148,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
 
   /** Whether this island, and all that hold its names, read a name's own time of confirmation. */
   boolean areOwnTimesRead() {
-    return replica.format() > 3 && partials.subscribersRead(4);
+    return true;
   }
 
   /** Has the names looked up by a new bound, if the zone is a resolver's. */
@@ -177,24 +178,22 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
   @Override
   public boolean wanted(Name apex, Name name, @Nullable Turn turn) {
     OutsideZone zone = zones.get(apex);
-    boolean ranks = replica.format() > 1;
-    if (zone == null || (ranks && LocalZones.covers(apex, name))) {
+    if (zone == null || (LocalZones.covers(apex, name))) {
       return false;
     }
     Entry entry = zone.entry(name);
     int heavy = way(apex).heavyWeight();
     int weight = turn == null || turn.weight() >= heavy ? Turn.HEAVIEST : turn.weight();
-    Rank rank = ranks ? new Rank(weight, replica.position()) : null;
+    Rank rank = new Rank(weight, replica.position());
     if (entry != null) {
-      if (ranks && weight < entry.ranked().weight()) {
+      if (weight < entry.ranked().weight()) {
         zone.note(name, entry.with(rank));
       }
       return !entry.abandoned();
     }
     // The heavy give way to each other too, so that a site behind one resolver gets new names.
     if (zone.size() >= way(apex).maxNames()
-        && !(ranks
-            && turn != null
+        && !(turn != null
             && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
       return false;
     }
@@ -212,7 +211,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
   /** It is a command of its own, since a reply is being written when a name is wanted. */
   private @Nullable OutsideCommand nextTrim() {
     for (OutsideZone zone : zones.values()) {
-      if (replica.format() > 1 && zone.size() > way(zone.apex).maxNames()) {
+      if (zone.size() > way(zone.apex).maxNames()) {
         return new OutsideCommand.Trim(zone.apex);
       }
     }
@@ -235,27 +234,14 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
 
   @Override
   public Verdict denial(Name apex, Name name) {
-    return way(apex).denial(name, replica.format());
+    return way(apex).denial(name);
   }
 
   @Override
   public void advance(Name apex) {
     OutsideZone zone = zones.get(apex);
     if (zone != null) {
-      zone.configure(replica.format() > 3 ? asSet(zone) : way(apex));
-    }
-  }
-
-  /** What other islands are told of names in hidden zones changes, which needs a new serial. */
-  @Override
-  public void upgrade(int format) {
-    if (format == 3) {
-      zones.keySet().forEach(this::advance);
-    } else if (format == 4) {
-      zones.values().forEach(OutsideZone::beginTiming);
-      zones.keySet().forEach(this::advance);
-      zones.keySet().forEach(partials::denialChanged);
-      changed.run();
+      zone.configure(asSet(zone));
     }
   }
 
@@ -325,9 +311,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               (zone, entry) -> {
                 zone.note(name, entry.settled(false));
                 zone.hold(name, verdict);
-                if (replica.format() > 3) {
-                  wantTargets(name, entry.ranked().weight());
-                }
+                wantTargets(name, entry.ranked().weight());
               });
       case OutsideCommand.Failed(Name apex, Name name) ->
           change(
@@ -340,8 +324,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
               apex,
               name,
               (zone, entry) -> {
-                if (entry.failingSince() != 0
-                    && (replica.format() < 4 || zone.zone().verdict(name) == null)) {
+                if (entry.failingSince() != 0 && (zone.zone().verdict(name) == null)) {
                   zone.note(name, entry.settled(true));
                   zone.hold(name, null);
                 }
@@ -391,7 +374,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
       throw new Refusal(
           Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
     }
-    if (known == null && replica.format() > 3) {
+    if (known == null) {
       endings.requireNewerSerial(apex);
     }
     boolean otherTypes = known != null && !way(apex).types().equals(way.types());
@@ -399,7 +382,7 @@ public final class Outside implements StateModule<OutsideCommand>, Partials.Reso
     troubles.put(apex, null);
     if (known != null) {
       known.configure(way);
-      if (otherTypes && replica.format() > 3) {
+      if (otherTypes) {
         partials.denialChanged(apex);
       }
     } else {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -50,9 +50,8 @@ final class OutsideZone {
       return failingSince == 0 && !abandoned;
     }
 
-    Entry failingFromNow(Replica replica) {
-      return new Entry(
-          replica.time(), false, rank, replica.format() > 3 ? replica.elapsed() : null);
+    Entry failingFromNow(StateContext replica) {
+      return new Entry(replica.time(), false, rank, replica.elapsed());
     }
 
     Entry settled(boolean nowAbandoned) {
@@ -81,7 +80,7 @@ final class OutsideZone {
   private record Failing(long since, Name name) {}
 
   final Name apex;
-  private final Replica replica;
+  private final StateContext replica;
   private final Partials partials;
   private final byte[] prefix;
   private final MirroredTable<Name, Entry> entries;
@@ -94,7 +93,7 @@ final class OutsideZone {
               .thenComparingLong(each -> each.rank.position)
               .thenComparing(Ranked::name));
 
-  OutsideZone(Replica replica, Partials partials, Name apex, ByteWriter key) {
+  OutsideZone(StateContext replica, Partials partials, Name apex, ByteWriter key) {
     this.replica = replica;
     this.partials = partials;
     this.apex = apex;
@@ -114,9 +113,7 @@ final class OutsideZone {
             new ZoneInfo(replica.island(), way.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
             head);
     replica.zones().advance(apex, soa(way, serial), head);
-    if (replica.format() > 3) {
-      beginTiming();
-    }
+    beginTiming();
   }
 
   /** Gives the zone a time of confirmation, unless a failure has. */
@@ -199,9 +196,6 @@ final class OutsideZone {
     }
     if (entry != null) {
       index(name, entry);
-    }
-    if (replica.format() < 4) {
-      confirm(failing.isEmpty() ? ZoneInfo.WITH_ORIGIN : failing.first().since);
     }
   }
 

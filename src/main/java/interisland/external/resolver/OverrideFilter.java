@@ -1,6 +1,6 @@
 package interisland.external.resolver;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.replication.partial.FormerOverrides;
@@ -24,7 +24,7 @@ final class OverrideFilter {
    * may then have an override, or still have an earlier one, and neither must leave the island. It
    * runs on the state loop.
    */
-  static boolean repeatsOverride(Replica replica, Name apex, Name name, Verdict verdict) {
+  static boolean repeatsOverride(StateContext replica, Name apex, Name name, Verdict verdict) {
     Zones zones = replica.zones().snapshot();
     Zone around = zones.enclosing(name);
     if (around == null || around.apex().equals(apex)) {

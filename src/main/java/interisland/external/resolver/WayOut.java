@@ -69,10 +69,10 @@ public record WayOut(
   }
 
   /** The verdict on a name that is denied for every type. From format 4 it speaks for no other. */
-  Verdict denial(Name name, int format) {
+  Verdict denial(Name name) {
     SortedSet<Integer> known = new TreeSet<>(types);
     known.add(Type.CNAME);
-    List<Rr> records = format > 3 ? List.of(Verdict.knownTypes(name, known)) : List.of();
+    List<Rr> records = List.of(Verdict.knownTypes(name, known));
     return new Verdict(Verdict.Kind.ABSENT, records, List.of());
   }
 

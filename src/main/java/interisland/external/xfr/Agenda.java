@@ -1,6 +1,6 @@
 package interisland.external.xfr;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ public final class Agenda {
 
   private record Slot(long at, long order, Name name, int failures) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final int atOnce;
   private final Job job;
   private final TreeSet<Slot> queue =
@@ -67,7 +67,7 @@ public final class Agenda {
   private boolean sharing;
   private boolean closed;
 
-  public Agenda(Replica replica, int atOnce, Job job) {
+  public Agenda(StateContext replica, int atOnce, Job job) {
     this.replica = replica;
     this.atOnce = atOnce;
     this.job = job;

@@ -1,7 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.util.Objects;
@@ -16,11 +16,11 @@ final class Catalogs {
 
   record Catalog(Rr soa, long confirmedAt, String ignored) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final MirroredTable<Name, Catalog> rows;
   private final MirroredTable<Name, Long> revisions;
 
-  Catalogs(Replica replica, ByteWriter prefix, ByteWriter revisionsPrefix) {
+  Catalogs(StateContext replica, ByteWriter prefix, ByteWriter revisionsPrefix) {
     this.replica = replica;
     rows = new MirroredTable<>(replica.store(), prefix, Name.class, Catalog.class);
     revisions = new MirroredTable<>(replica.store(), revisionsPrefix, Name.class, Long.class);

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -55,7 +55,7 @@ final class Check {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Upstream upstream;
   private final CatalogRounds rounds;
   private final SoaQueries soas;
@@ -76,7 +76,7 @@ final class Check {
   private boolean doubted;
 
   Check(
-      Replica replica,
+      StateContext replica,
       Upstream upstream,
       CatalogRounds rounds,
       SoaQueries soas,
@@ -253,7 +253,7 @@ final class Check {
 
   /** Before format 4, a copy of any size is one command. */
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
-    int most = replica.format() > 3 ? 1 : Integer.MAX_VALUE;
+    int most = 1;
     return inBackground(
             () -> {
               List<byte[]> first = new ArrayList<>();

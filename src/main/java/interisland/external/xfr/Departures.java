@@ -1,7 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.external.xfr.UpstreamCommand.Hold;
 import java.util.Collections;
@@ -38,13 +38,13 @@ final class Departures {
 
   private static final Row NOTHING = new Row(Collections.emptySortedMap(), 0, null, false);
 
-  private final Replica replica;
+  private final StateContext replica;
   private final MirroredTable<Name, Row> rows;
 
   /** From format 4: the catalog of each member that came during the removal that is held. */
   private final MirroredTable<Name, Name> newcomers;
 
-  Departures(Replica replica, ByteWriter prefix, ByteWriter newcomersPrefix) {
+  Departures(StateContext replica, ByteWriter prefix, ByteWriter newcomersPrefix) {
     this.replica = replica;
     rows = new MirroredTable<>(replica.store(), prefix, Name.class, Row.class);
     newcomers = new MirroredTable<>(replica.store(), newcomersPrefix, Name.class, Name.class);
@@ -62,8 +62,7 @@ final class Departures {
   boolean mustHold(Name catalog, List<Name> leaving, List<Name> members, boolean emptied) {
     Row row = row(catalog);
     Hold held = row.held;
-    if (replica.format() < 3
-        || (row.confirmed && held != null && leaving.size() <= held.leaving())) {
+    if ((row.confirmed && held != null && leaving.size() <= held.leaving())) {
       return false;
     }
     boolean unmended =
@@ -89,7 +88,7 @@ final class Departures {
 
   void joined(Name catalog, Name member) {
     Row row = row(catalog);
-    if (replica.format() > 3 && row.held != null && !row.confirmed) {
+    if (row.held != null && !row.confirmed) {
       newcomers.put(member, catalog);
     }
   }
@@ -101,7 +100,7 @@ final class Departures {
   /** Counts members that came and went. What an operator has allowed is not held against others. */
   void count(Name catalog, int removed, int added) {
     Row row = row(catalog);
-    if (replica.format() > 2 && !row.confirmed) {
+    if (!row.confirmed) {
       SortedMap<Long, Integer> left = recent(row, replica.elapsed());
       if (removed > 0) {
         left.merge(replica.elapsed() / HOUR_MS, removed, Integer::sum);

@@ -2,7 +2,7 @@ package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.UpstreamCommand.Hold;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Enrolment {
   private static final int MEMBERS_A_COMMAND = 200;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Upstream upstream;
   private final Source catalog;
   private final List<UpstreamCommand> commands = new ArrayList<>();
@@ -27,7 +27,7 @@ final class Enrolment {
   /** The members that this version no longer lists. */
   final List<Name> leaving = new ArrayList<>();
 
-  Enrolment(Replica replica, Upstream upstream, Source catalog) {
+  Enrolment(StateContext replica, Upstream upstream, Source catalog) {
     this.replica = replica;
     this.upstream = upstream;
     this.catalog = catalog;
@@ -79,15 +79,14 @@ final class Enrolment {
       if (obstacle != null) {
         obstacles.add(obstacle);
       }
-      if (obstacle == null
-          || (replica.format() > 3 && !upstream.ignored.at(member.apex()).contains(member))) {
+      if (obstacle == null || (!upstream.ignored.at(member.apex()).contains(member))) {
         added.add(member);
       }
     }
     for (List<Name> some : batches(removed)) {
       commands.add(new UpstreamCommand.Enrol(catalog, some, List.of(), revision()));
     }
-    if (held != null && !added.isEmpty() && replica.format() > 3) {
+    if (held != null && !added.isEmpty()) {
       commands.add(new UpstreamCommand.Holding(catalog, held, requireNonNull(revision())));
     }
     for (List<Source> some : batches(added)) {
@@ -112,8 +111,6 @@ final class Enrolment {
 
   /** The catalog's revision once the commands so far have been applied. */
   private @Nullable Long revision() {
-    return replica.format() < 3
-        ? null
-        : upstream.catalogs.revision(catalog.apex()) + commands.size();
+    return upstream.catalogs.revision(catalog.apex()) + commands.size();
   }
 }

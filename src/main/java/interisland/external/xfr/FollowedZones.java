@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -35,7 +35,7 @@ final class FollowedZones {
   /** The large delta whose first parts the ledger has staged, as so many pieces. */
   private record Staged(long series, int parts, int pieces) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Ledger ledger;
   private final Endings endings;
   private final DeferredLeaps leaps;
@@ -56,7 +56,7 @@ final class FollowedZones {
   final Uploads copies;
 
   FollowedZones(
-      Replica replica,
+      StateContext replica,
       Ledger ledger,
       Consumer<Name> infoChanged,
       ByteWriter uncheckedPrefix,
@@ -128,7 +128,7 @@ final class FollowedZones {
       // A server may choose among several versions of a zone by the key.
       if (old == null
           || !old.primary().socket().equals(source.primary().socket())
-          || (replica.format() > 3 && !Objects.equals(old.primary().key(), source.primary().key()))
+          || (!Objects.equals(old.primary().key(), source.primary().key()))
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
       }
@@ -151,9 +151,7 @@ final class FollowedZones {
   /** From format 4 a zone that is here has its own bound, which an operator may have set. */
   private long bound(Source source) {
     Zone zone = get(source.apex());
-    return zone == null || replica.format() < 4
-        ? source.staleAfterMs()
-        : zone.info().staleAfterMs();
+    return zone == null ? source.staleAfterMs() : zone.info().staleAfterMs();
   }
 
   void detach(Name apex, boolean drop) {
@@ -280,9 +278,7 @@ final class FollowedZones {
   /** Whether a clock that has since been set back dated the zone's confirmation. */
   boolean isMisdated(Name apex, long now) {
     Zone zone = get(apex);
-    return replica.format() > 3
-        && zone != null
-        && zone.info().credibleAt(now) != zone.info().confirmedAt();
+    return zone != null && zone.info().credibleAt(now) != zone.info().confirmedAt();
   }
 
   /** Such a zone would otherwise turn fresh when that time comes. */
@@ -317,7 +313,7 @@ final class FollowedZones {
     unchecked.put(apex, null);
     rewound.put(apex, null);
     restored.put(apex, null);
-    if (replica.format() > 3 && copies.stored(apex) != null) {
+    if (copies.stored(apex) != null) {
       copies.drop(apex);
     }
     if (staged.get(apex) != null) {

@@ -1,10 +1,11 @@
 package interisland.external.xfr;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
+import interisland.replication.feed.FeedListener;
 import interisland.replication.feed.Feeds;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -39,7 +40,7 @@ public final class Notifier {
   private static final int MAX_ATTEMPTS = 10;
   private static final long LONGEST_RETRY_MS = 60_000;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Upstream upstream;
   private final Views views;
   private final DnsClient client;
@@ -50,7 +51,7 @@ public final class Notifier {
 
   /** Make it once the log runs. */
   public Notifier(
-      Replica replica, Upstream upstream, Views views, DnsClient client, Access access) {
+      StateContext replica, Upstream upstream, Views views, DnsClient client, Access access) {
     this.access = access;
     this.replica = replica;
     this.upstream = upstream;
@@ -61,7 +62,7 @@ public final class Notifier {
   /** Starts to follow changes to the zones. */
   public void start(Ledger ledger, Feeds feeds) {
     feeds.listen(
-        new Feeds.Listener() {
+        new FeedListener() {
           @Override
           public void zoneChanged(Name apex) {
             changed(apex);

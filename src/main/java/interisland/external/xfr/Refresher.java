@@ -3,7 +3,7 @@ package interisland.external.xfr;
 import interisland.base.health.Refusal;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -56,7 +56,7 @@ public final class Refresher implements Notifications {
   private static final int REFRESH_FROM_END = 16;
   private static final int RETRY_FROM_END = 12;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Upstream upstream;
   private final Map<String, Agenda> agendas = new TreeMap<>();
 
@@ -89,7 +89,7 @@ public final class Refresher implements Notifications {
   private long reportedAt;
   private boolean passing;
 
-  public Refresher(Replica replica, Upstream upstream) {
+  public Refresher(StateContext replica, Upstream upstream) {
     this.replica = replica;
     this.upstream = upstream;
     rounds = new CatalogRounds(upstream::makeDue);

@@ -3,7 +3,7 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
@@ -28,7 +28,7 @@ final class SecondLook {
    */
   private static final int MOST_PASSES = 4;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Upstream upstream;
   private final SoaQueries soas;
   private final Function<Source, CompletableFuture<Zone>> copier;
@@ -42,7 +42,7 @@ final class SecondLook {
   private final Set<Name> inherited = new HashSet<>();
 
   SecondLook(
-      Replica replica,
+      StateContext replica,
       Upstream upstream,
       SoaQueries soas,
       Function<Source, CompletableFuture<Zone>> copier,
@@ -65,7 +65,7 @@ final class SecondLook {
   CompletableFuture<?> requireStillGone(Rr soa, Set<Name> replied) {
     read.put(own, Optional.of(soa));
     // Before format 4 no member passes to another catalog.
-    for (Name apex : replica.format() > 3 ? replied : Set.<Name>of()) {
+    for (Name apex : replied) {
       Source other = upstream.source(apex);
       if (other != null && other.catalog()) {
         read.put(

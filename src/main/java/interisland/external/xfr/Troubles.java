@@ -2,7 +2,7 @@ package interisland.external.xfr;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +30,7 @@ final class Troubles {
   private final MirroredTable<Name, Row> rows;
   private final Map<Group, NavigableSet<Name>> groups = new LinkedHashMap<>();
 
-  Troubles(Replica replica, ByteWriter prefix) {
+  Troubles(StateContext replica, ByteWriter prefix) {
     alarms = replica.alarms();
     rows = new MirroredTable<>(replica.store(), prefix, Name.class, Row.class);
   }

@@ -6,7 +6,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -25,7 +25,6 @@ import interisland.external.xfr.UpstreamCommand.RemoveSecondary;
 import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.external.xfr.UpstreamCommand.Unfollow;
 import interisland.federation.Federation;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -60,7 +59,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       long staleAfterMs,
       @Nullable RefreshFailure trouble) {}
 
-  private final Replica replica;
+  private final StateContext replica;
 
   private final Supplier<Federation> federation;
   private final MirroredTable<Name, Source> sources;
@@ -86,7 +85,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   /** {@code infoChanged} hears when a zone's age or bound changes. */
   public Upstream(
-      Replica replica, Ledger ledger, Supplier<Federation> federation, Consumer<Name> infoChanged) {
+      StateContext replica,
+      Ledger ledger,
+      Supplier<Federation> federation,
+      Consumer<Name> infoChanged) {
     this.replica = replica;
 
     this.federation = federation;
@@ -193,29 +195,8 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     reloads++;
   }
 
-  /** Earlier formats noted no primary that went back, no ignored member, and no restore. */
-  @Override
-  public void upgrade(int format) {
-    if (format == 4) {
-      boolean restored = Endings.leaps(replica.store()) > 0;
-      for (Source source : sources()) {
-        Catalogs.Catalog catalog = catalogs.get(source.apex());
-        if (isBehind(troubles.of(source.apex()))
-            || (catalog != null && (restored || !catalog.ignored().isEmpty()))) {
-          doubted.put(source.apex(), true);
-        }
-        if (!source.catalog() && zones.awaitsComparison(source.apex())) {
-          zones.markRestored(source.apex());
-        }
-      }
-    }
-  }
-
   /** A primary may have gone back since the backup, and have used its serials again. */
   public void restored() {
-    if (replica.format() < 4) {
-      return;
-    }
     for (Source source : sources()) {
       if (source.catalog()) {
         doubted.put(source.apex(), true);
@@ -416,7 +397,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     for (Source member : enrol.added()) {
       if (obstacle(member) == null) {
         join(member);
-      } else if (replica.format() > 3) {
+      } else {
         ignored.add(member);
       }
     }
@@ -481,7 +462,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!source.catalog()) {
         zones.mendDate(failed.apex());
       }
-      if (replica.format() > 3 && isBehind(failed.trouble())) {
+      if (isBehind(failed.trouble())) {
         doubted.put(failed.apex(), true);
       }
     }
@@ -489,7 +470,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   /** A confirmation in the future was timed by a wrong clock, and must not outrank later news. */
   private long lastConfirmed(Standing standing) {
-    return replica.format() > 2 && standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
+    return standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
   }
 
   private void requireUncatalogued(Name apex) {

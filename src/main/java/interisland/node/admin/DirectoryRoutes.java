@@ -82,7 +82,6 @@ public final class DirectoryRoutes implements RouteGroup {
         "/v1/admin/clocks/accept",
         admin(
             call -> {
-              orders.requireFormat(2);
               var _ = orders.give(new Timekeeper.Accept());
               Instant now = Instant.ofEpochMilli(island.state().clock().now());
               call.json(200, Map.of("time", now.toString()));

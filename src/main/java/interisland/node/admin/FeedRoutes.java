@@ -36,7 +36,8 @@ public final class FeedRoutes implements RouteGroup {
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.get("/v1/admin/adopt", this::adoptionLoss, "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
-    router.post("/v1/admin/serve-stale", call -> aboutIsland(call, this::serveStale), "island");
+    router.post(
+        "/v1/admin/serve-stale", call -> aboutIsland(call, FeedCommand.ServeStale::new), "island");
     router.post("/v1/admin/refill", this::refill, "zone", "retry");
     router.get("/v1/admin/trace", this::trace, "zone", "serial");
     router.get("/v1/admin/ticket-limit", this::ticketLimit);
@@ -65,26 +66,15 @@ public final class FeedRoutes implements RouteGroup {
 
   private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)
       throws IOException {
-    boolean changed = orders.give(inFormat(2, command.apply(Orders.patterns(call))));
+    boolean changed = orders.give(command.apply(Orders.patterns(call)));
     call.json(
         200, Map.of("changed", changed, "hidden", orders.read(island.feeds()::status).hidden()));
-  }
-
-  private FeedCommand serveStale(String origin) {
-    return inFormat(2, new FeedCommand.ServeStale(origin));
-  }
-
-  private FeedCommand inFormat(int format, FeedCommand command) {
-    orders.requireFormat(format);
-    return command;
   }
 
   private void refill(Call call) throws IOException {
     Name apex = Orders.zone(call);
     FeedCommand order =
-        call.flag("retry")
-            ? inFormat(3, new FeedCommand.Retry(apex))
-            : new FeedCommand.Refill(apex);
+        call.flag("retry") ? new FeedCommand.Retry(apex) : new FeedCommand.Refill(apex);
     call.json(200, Map.of("changed", orders.give(order)));
   }
 

@@ -146,7 +146,7 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
 
   /** Whether the island keeps track of this zone's files. */
   boolean notes(Zone zone) {
-    return orders.replica().knownFormat() > 3 && isOwn(zone);
+    return isOwn(zone);
   }
 
   private boolean isOwn(Zone zone) {

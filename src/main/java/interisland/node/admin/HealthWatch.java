@@ -42,7 +42,6 @@ public final class HealthWatch {
   private final Alarms alarms;
   private final Conditions cluster;
   private final Conditions links;
-  private final UpgradeWatch upgrade = new UpgradeWatch();
   private final long startedMs = realMs();
   private long answeredMs = startedMs;
   private long ledMs = startedMs;
@@ -93,7 +92,7 @@ public final class HealthWatch {
             .filter(peer -> status.voters().contains(peer.member()))
             .filter(peer -> (peer.silentMs() < 0 ? now - startedMs : peer.silentMs()) > SETTLE_MS)
             .toList();
-    List<Alarm> found = new ArrayList<>(upgrade.look(status, now));
+    List<Alarm> found = new ArrayList<>();
     for (ClusterStatus.Peer peer : down) {
       found.add(
           new Alarm(
@@ -140,7 +139,7 @@ public final class HealthWatch {
       Loop loop = parts.state().loop();
       var pulses = here.thenApplyAsync(each -> each.feeds().pulses(), loop);
       TransportStatus post =
-          Call.await(here.thenComposeAsync(each -> each.post().status(), loop), PATIENCE);
+          Call.await(here.thenComposeAsync(each -> each.transport().status(), loop), PATIENCE);
       long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
       links.set(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
     } catch (Refusal busy) {

@@ -70,10 +70,7 @@ public final class NameRoutes implements RouteGroup {
 
   private void drop(Call call) throws IOException {
     HeldNames choice = choice(call);
-    orders.requireFormat(2);
-    if (island.state().knownFormat() > 2) {
-      var _ = orders.give(new TicketCommand.Unpin());
-    }
+    var _ = orders.give(new TicketCommand.Unpin());
     long dropped = 0;
     String next = null;
     do {
@@ -96,7 +93,6 @@ public final class NameRoutes implements RouteGroup {
             .toList();
     Overrides.check(name, records);
     Overrides.requireRoom(orders.read(() -> island.state().zones().snapshot()));
-    orders.requireFormat(2);
     if (!orders.give(new PartialCommand.SetOverride(name, records)) && records.isEmpty()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, name + " has no override");
     }

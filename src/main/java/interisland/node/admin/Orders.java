@@ -2,7 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Command;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -16,20 +16,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Takes an HTTP call's thread to the island's state and back. Every method may block. */
-record Orders(Replica replica, Views views) {
+record Orders(StateContext replica, Views views) {
   /** Long enough for the largest zone; a lost majority fails much sooner. */
   static final Duration PATIENCE = Duration.ofMinutes(30);
 
   /** Returns once the command is durable, and every later lookup shows its effect. */
   <R> R give(Command<R> command) {
     return shown(replica.propose(command), PATIENCE);
-  }
-
-  /** Refuses an order on which the island's older members would stop. */
-  void requireFormat(int format) {
-    if (replica.knownFormat() < format) {
-      throw new Refusal(Refusal.Reason.CONFLICT, "first upgrade every gateway of this island");
-    }
   }
 
   /**

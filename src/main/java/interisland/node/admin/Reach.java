@@ -6,7 +6,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
-import interisland.replication.feed.Feeds;
+import interisland.replication.feed.Pulse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,7 +42,7 @@ final class Reach {
   }
 
   /** The margin is how late a heartbeat may be. */
-  List<Alarm> alarms(TransportStatus post, List<Feeds.Pulse> pulses, long now, long marginMs) {
+  List<Alarm> alarms(TransportStatus post, List<Pulse> pulses, long now, long marginMs) {
     List<Alarm> found =
         new ArrayList<>(LinkHealth.silent(self, post.neighbours(), routes.plan(), now));
     Set<String> judged = new HashSet<>();
@@ -55,9 +55,9 @@ final class Reach {
     Map<String, Long> heard = new HashMap<>();
     post.destinations().forEach(each -> heard.put(each.island(), each.heardAt()));
     // Each upstream is judged by one feed: its own, or else the liveliest that it passes on.
-    Comparator<Feeds.Pulse> order =
+    Comparator<Pulse> order =
         Comparator.comparing(Reach::isPassedOn).thenComparingLong(pulse -> -pulse.time());
-    for (Feeds.Pulse pulse : pulses.stream().sorted(order).toList()) {
+    for (Pulse pulse : pulses.stream().sorted(order).toList()) {
       if (judged.add(pulse.upstream())) {
         long heardAt = Math.max(pulse.time(), heard.getOrDefault(pulse.upstream(), 0L));
         long nextBeat = heardAt + (isPassedOn(pulse) ? HUB_QUIET_MS : QUIET_MS) + marginMs;
@@ -72,7 +72,7 @@ final class Reach {
     return found;
   }
 
-  private static boolean isPassedOn(Feeds.Pulse pulse) {
+  private static boolean isPassedOn(Pulse pulse) {
     return !pulse.origin().equals(pulse.upstream());
   }
 

@@ -137,10 +137,6 @@ public final class ZoneRoutes implements RouteGroup {
 
   /** Hides a zone that is about to be added. One that is here already is left as it is. */
   private void hideNew(Name apex) {
-    if (island.state().knownFormat() < 2) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT, "to hide it, first upgrade every gateway of this island");
-    }
     boolean needed =
         orders.read(
             () ->
@@ -160,16 +156,12 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = zone.apex();
     long upload = random.nextLong();
     Iterator<byte[]> parts = CopyCodec.encode(zone);
-    boolean inBackground = island.state().knownFormat() > 1;
     for (int index = 0; ; index++) {
       byte[] part = parts.next();
       boolean last = !parts.hasNext();
       int serial =
-          orders.give(
-              inBackground
-                  ? new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial)
-                  : new OwnZoneCommand.Add(apex, upload, index, part, last, bound, keepSerial));
-      if (last && inBackground) {
+          orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
+      if (last) {
         awaitBuilding(apex);
         return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial));
       } else if (last) {

@@ -70,7 +70,7 @@ public final class Gateway {
       Curves curves) {}
 
   private final Identity identity;
-  private final Environment around;
+  private final Environment environment;
   private final Ports ports;
   private final ClusterNode cluster;
   private final Transfers transfers;
@@ -90,14 +90,14 @@ public final class Gateway {
       Identity identity, Environment machine, Ports ports, CheckpointPolicy checkpoints) {
     this.identity = identity;
     IslandClock clock = new IslandClock(machine.clock(), machine.state());
-    around = machine.withClock(clock);
+    environment = machine.withClock(clock);
     this.ports = ports;
     secret = identity.secret();
-    cluster = new ClusterNode(identity.self(), identity.seeds(), around, checkpoints);
+    cluster = new ClusterNode(identity.self(), identity.seeds(), environment, checkpoints);
     fence = new Fence(identity.self().name(), ports.fenceLoop(), ports.fenceNetwork(), fork());
     var borrowed =
         new IslandState.Surroundings(
-            around.state(), ports.background(), around.clock(), around.alarms());
+            environment.state(), ports.background(), environment.clock(), environment.alarms());
     IslandState state =
         new IslandState(
             identity.island(),
@@ -113,9 +113,9 @@ public final class Gateway {
         new Journal.Ports(
             identity.self(),
             ports.ticketLoop(),
-            around.disk(),
+            environment.disk(),
             ports.journalNetwork(),
-            around.random().nextLong());
+            environment.random().nextLong());
     journal = new Journal(island.tickets(), state::view, journalPorts);
     desk = new BatchingIssuer(island.tickets(), journal, fence);
     cluster.countOn(new SideJournal(island.tickets()::drainJournals, journal::damage));
@@ -124,7 +124,8 @@ public final class Gateway {
     island.tickets().useSecret(secret);
     counter = new TicketReader(island.tickets(), fence);
     transfers =
-        new Transfers(fence, island.ledger(), this::reuseOf, around.state(), ports.background());
+        new Transfers(
+            fence, island.ledger(), this::reuseOf, environment.state(), ports.background());
     refresher = new Refresher(state, island.upstream());
     SignedRequests exchange =
         new KeyedExchange(
@@ -134,7 +135,7 @@ public final class Gateway {
             refresher,
             ports.exchangeLoop(),
             ports.wallClock(),
-            around.random());
+            environment.random());
     answerer =
         new RequestDispatcher(
             fence,
@@ -142,7 +143,7 @@ public final class Gateway {
             identity.access(),
             desk,
             exchange,
-            around.clock(),
+            environment.clock(),
             island.partials().usage());
   }
 
@@ -158,14 +159,14 @@ public final class Gateway {
   public void start() {
     IslandState state = island.state();
     state.confine();
-    island.post().start(ports.wire(), ports.linkLoop(), fork());
+    island.transport().start(ports.wire(), ports.linkLoop(), fork());
     journal.start();
     cluster.start(state, this::settledVoters);
     cluster
         .joined()
         .thenRun(
             () ->
-                around
+                environment
                     .state()
                     .execute(
                         () -> {
@@ -180,7 +181,7 @@ public final class Gateway {
    * its new tickets. Any thread may call.
    */
   public void useSecret(byte[] next) {
-    around
+    environment
         .state()
         .execute(
             () -> {
@@ -219,14 +220,14 @@ public final class Gateway {
               transfers.onRoom(notifier::changed);
               new Fetchers(island.state(), island.outside(), client).start();
             },
-            around.state());
+            environment.state());
   }
 
   /** A generator for one loop's use alone. */
   private RandomGenerator fork() {
-    return around.random() instanceof SecureRandom shared
+    return environment.random() instanceof SecureRandom shared
         ? shared
-        : new SplittableRandom(around.random().nextLong());
+        : new SplittableRandom(environment.random().nextLong());
   }
 
   public Identity identity() {

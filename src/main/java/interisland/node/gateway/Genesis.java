@@ -19,6 +19,7 @@ import interisland.federation.trust.PartyKey;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.zones.Endings;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.SeedZone;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -123,7 +124,7 @@ public record Genesis(
               RestoredSerials.note(
                   made.state(), zone.built().apex(), null, Restoration.serial(zone.built()) + leap);
             }
-            made.post().restored();
+            made.transport().restored();
             made.feeds().restored();
             made.tickets().restored();
             new Endings(made.state(), made.ledger()).leap(leap);
@@ -148,13 +149,13 @@ public record Genesis(
 
   private static void seed(Feeds feeds, List<Genesis> islands) {
     Map<String, List<ZonePattern>> patterns = new TreeMap<>();
-    List<Feeds.SeedZone> all = new ArrayList<>();
+    List<SeedZone> all = new ArrayList<>();
     for (Genesis each : islands) {
       patterns.put(each.island, each.replicate);
       each.zones.forEach(
           zone ->
               all.add(
-                  new Feeds.SeedZone(
+                  new SeedZone(
                       each.island, zone.built().apex(), zone.staleAfterMs(), zone::built)));
     }
     feeds.seed(patterns, all);

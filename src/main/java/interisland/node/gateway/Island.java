@@ -23,7 +23,7 @@ public record Island(
     Directory directory,
     Ledger ledger,
     UpdateSubject updates,
-    StreamTransport post,
+    StreamTransport transport,
     Feeds feeds,
     Partials partials,
     Tickets tickets,
@@ -34,20 +34,20 @@ public record Island(
   /** Subjects are added in the order in which they must reload and finish a log entry. */
   static Island assemble(IslandState state, Curves curves) {
     Directory directory = state.add(new Directory(state, curves));
-    StoredLedger ledger = new StoredLedger(state.store(), state.zones(), state::format);
+    StoredLedger ledger = new StoredLedger(state.store(), state.zones());
     state.keep(() -> {}, ledger::reload);
-    StreamTransport post =
+    StreamTransport transport =
         state.add(
             new StreamTransport(
                 state, directory::federation, directory::routes, directory::keyring));
     Feeds feeds =
-        new Feeds(state, ledger, post, directory, () -> Tickets.foundingSecret(state.store()));
+        new Feeds(state, ledger, transport, directory, () -> Tickets.foundingSecret(state.store()));
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, feeds::infoChanged));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
-    directory.connect(post.notices());
-    Partials partials = state.add(new Partials(state, ledger, post, feeds));
+    directory.connect(transport.notices());
+    Partials partials = state.add(new Partials(state, ledger, transport, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
@@ -62,7 +62,7 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     state.add(new SerialGuard(state, ledger, feeds::released));
     return new Island(
-        state, directory, ledger, updates, post, feeds, partials, tickets, upstream, outside,
+        state, directory, ledger, updates, transport, feeds, partials, tickets, upstream, outside,
         ownZones);
   }
 }

@@ -8,6 +8,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.cluster.raft.Founding;
 import interisland.cluster.raft.Member;
+import interisland.cluster.raft.ReplicatedMachine;
 import interisland.cluster.raft.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
@@ -145,7 +146,7 @@ public record Restoration(
               ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               // The feeds list each zone in the epoch that it has by then.
               made.outside().leap(leap);
-              made.post().restored();
+              made.transport().restored();
               made.feeds().restored();
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
@@ -224,7 +225,7 @@ public record Restoration(
   }
 
   private byte[] digest(IslandState state) {
-    ByteWriter input = new ByteWriter().text(island).u64(epoch).u8(state.format());
+    ByteWriter input = new ByteWriter().text(island).u64(epoch).u8(ReplicatedMachine.NEWEST_FORMAT);
     ownZones(state).forEach(zone -> input.sized(zone.head().chain()));
     return Sha256.of(input.toBytes());
   }

@@ -2,7 +2,7 @@ package interisland.origin.serial;
 
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 
@@ -15,7 +15,7 @@ public final class LapsedZones {
   private LapsedZones() {}
 
   /** For an own zone that lost its suffix before the epoch began. */
-  public static void hold(Replica replica, Name apex) {
+  public static void hold(StateContext replica, Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone != null
         && SerialGuard.isNumberedBy(replica.island(), zone)

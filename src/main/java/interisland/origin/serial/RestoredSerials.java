@@ -2,7 +2,7 @@ package interisland.origin.serial;
 
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +19,13 @@ public record RestoredSerials(long epoch, @Nullable Reached backup, @Nullable In
 
   /** Once the new epoch has begun. */
   public static void note(
-      Replica replica, Name apex, @Nullable Reached backup, @Nullable Integer first) {
-    if (replica.format() > 3) {
-      replica
-          .store()
-          .put(key(apex), Cbor.encode(new RestoredSerials(replica.epoch(), backup, first)));
-    }
+      StateContext replica, Name apex, @Nullable Reached backup, @Nullable Integer first) {
+    replica
+        .store()
+        .put(key(apex), Cbor.encode(new RestoredSerials(replica.epoch(), backup, first)));
   }
 
-  public static RestoredSerials of(Replica replica, Name apex) {
+  public static RestoredSerials of(StateContext replica, Name apex) {
     byte[] row = replica.store().get(key(apex));
     RestoredSerials noted = row == null ? null : Cbor.decode(row, RestoredSerials.class);
     return noted != null && noted.epoch == replica.epoch()

@@ -3,7 +3,7 @@ package interisland.origin.serial;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +44,9 @@ public record ReusedSerials(int from, int to) {
   }
 
   /** An operator has an own zone go on from this serial with no leap. It is noted from format 4. */
-  public static void suspect(Replica replica, Name apex, int first) {
-    if (replica.format() > 3) {
-      ReusedSerials range = new ReusedSerials(first, first + Serials.MAX_LEAP);
-      replica.store().put(key(POSSIBLE, apex), Cbor.encode(range));
-    }
+  public static void suspect(StateContext replica, Name apex, int first) {
+    ReusedSerials range = new ReusedSerials(first, first + Serials.MAX_LEAP);
+    replica.store().put(key(POSSIBLE, apex), Cbor.encode(range));
   }
 
   /** A history begins at this serial, and another was last shown at that one. */

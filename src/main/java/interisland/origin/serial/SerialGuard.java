@@ -3,7 +3,7 @@ package interisland.origin.serial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -39,7 +39,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   private static final String LAPSED_ALARM = "moved-before-restore";
   private static final String SIGNER_ALARM = "awaits-signer";
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Consumer<Name> released;
   private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
   private final NavigableSet<Name> heldBack = new TreeSet<>();
@@ -52,7 +52,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   private Zones before;
 
   /** {@code released} hears of each barred or own zone that is shown again. */
-  public SerialGuard(Replica replica, Ledger ledger, Consumer<Name> released) {
+  public SerialGuard(StateContext replica, Ledger ledger, Consumer<Name> released) {
     this.replica = replica;
     this.released = released;
     before = replica.zones().snapshot();
@@ -71,7 +71,7 @@ public final class SerialGuard implements StateModule<Rewind> {
 
   private void noteReuse(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (replica.format() < 4 || zone == null || !zone.whole()) {
+    if (zone == null || !zone.whole()) {
       return;
     }
     LastShown justNow = LastShown.of(before.get(apex));

@@ -66,10 +66,10 @@ final class Change {
   private Rr soa;
 
   /** The island's format settles the rules, so that all its nodes reach the same result. */
-  Change(Draft draft, int format) {
+  Change(Draft draft) {
     this.draft = draft;
-    strict = format >= 2;
-    judgesApex = format > 3;
+    strict = true;
+    judgesApex = true;
     soa = draft.soa();
     apex = soa.owner();
   }

@@ -3,7 +3,7 @@ package interisland.origin.update;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -22,9 +22,9 @@ final class Doubts {
   private static final byte[] SIGNATURES = Keyspace.UPDATE.key(1).toBytes();
   private static final int DNAMES = 2;
 
-  private final Replica replica;
+  private final StateContext replica;
 
-  Doubts(Replica replica) {
+  Doubts(StateContext replica) {
     this.replica = replica;
   }
 
@@ -74,6 +74,6 @@ final class Doubts {
   }
 
   private boolean areStored() {
-    return replica.format() > 3;
+    return true;
   }
 }

@@ -57,13 +57,13 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /** As {@link Transaction#admitted}. */
-  DynamicUpdate admitted(int format) {
+  DynamicUpdate admitted() {
     for (Item item : updates) {
       if (item.dclass() == DClass.IN && prescan(item) == Rcode.NOERROR) {
         Admission.check(zone, item.record());
       }
     }
-    return format >= 2 ? this : new DynamicUpdate(zone, folded(prerequisites), folded(updates));
+    return this;
   }
 
   private static List<Item> folded(List<Item> items) {
@@ -106,10 +106,10 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
-  int applyTo(Draft draft, int format, Consumer<Change> check) {
-    int rcode = check(draft, format);
+  int applyTo(Draft draft, Consumer<Change> check) {
+    int rcode = check(draft);
     if (rcode == Rcode.NOERROR) {
-      Change change = over(draft, format);
+      Change change = over(draft);
       check.accept(change);
       change.apply();
     }
@@ -117,22 +117,20 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /** Whether an rcode that it got before is true of the draft too: for NOERROR, its edits stand. */
-  boolean bearsOut(int rcode, Draft draft, int format) {
-    return rcode == Rcode.NOERROR
-        ? over(draft, format).changesNothing()
-        : check(draft, format) == rcode;
+  boolean bearsOut(int rcode, Draft draft) {
+    return rcode == Rcode.NOERROR ? over(draft).changesNothing() : check(draft) == rcode;
   }
 
-  private int check(Draft draft, int format) {
-    int rcode = checkPrerequisites(draft, format >= 2 ? Rr::folded : record -> record);
+  private int check(Draft draft) {
+    int rcode = checkPrerequisites(draft, Rr::folded);
     for (int i = 0; i < updates.size() && rcode == Rcode.NOERROR; i++) {
       rcode = prescan(updates.get(i));
     }
     return rcode;
   }
 
-  private Change over(Draft draft, int format) {
-    Change change = new Change(draft, format);
+  private Change over(Draft draft) {
+    Change change = new Change(draft);
     updates.forEach(item -> apply(item, change));
     return change;
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
 import interisland.zone.journal.Pieces;
@@ -25,7 +25,7 @@ final class LargeUpload {
   /** How often it begins again after the island has taken its node for dead. */
   private static final int MAX_RETRIES = 3;
 
-  private final Replica replica;
+  private final StateContext replica;
 
   /** Runs before each command, and may refuse the rest. */
   private final Runnable check;
@@ -38,7 +38,7 @@ final class LargeUpload {
   private int retries;
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
-  LargeUpload(Replica replica, Transaction whole, @Nullable Zone recent, Runnable check) {
+  LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent, Runnable check) {
     this.check = check;
     this.replica = replica;
     Map<Boolean, List<Rr>> soas =

@@ -7,7 +7,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.time.MissionClock;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -82,12 +82,12 @@ final class Receipts {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
 
   /** The elapsed time until which each minute's receipts are kept. */
   private final Map<Long, Long> keptUntil = new TreeMap<>();
 
-  Receipts(Replica replica) {
+  Receipts(StateContext replica) {
     this.replica = replica;
   }
 

@@ -3,7 +3,7 @@ package interisland.origin.update;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class RequestQueue {
       long connection,
       CompletableFuture<Object> result) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
   /**
@@ -54,7 +54,7 @@ final class RequestQueue {
   private final Supplier<@Nullable Name> busyZone;
   private int inFlight;
 
-  RequestQueue(Replica replica, Supplier<@Nullable Name> busyZone) {
+  RequestQueue(StateContext replica, Supplier<@Nullable Name> busyZone) {
     this.busyZone = busyZone;
     this.replica = replica;
   }

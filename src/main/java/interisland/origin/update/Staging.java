@@ -5,7 +5,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.zone.journal.Draft;
@@ -62,7 +62,7 @@ final class Staging {
 
   private record Hold(Name zone, long untilNanos) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
   private final Consumer<Change> checkShowable;
@@ -74,7 +74,7 @@ final class Staging {
   private volatile @Nullable Hold hold;
 
   Staging(
-      Replica replica,
+      StateContext replica,
       Ledger ledger,
       Consumer<Name> checkUpdatable,
       Consumer<Change> checkShowable) {
@@ -101,7 +101,7 @@ final class Staging {
   List<Object> begin(Name zone) {
     checkUpdatable.accept(zone);
     if (slot != null) {
-      wanted = replica.format() > 3;
+      wanted = true;
       return List.of();
     }
     save(new Slot(replica.position(), zone, new byte[0], 0, 0, 0, 0));
@@ -120,7 +120,7 @@ final class Staging {
         save(old.after(0, draft));
         return 0;
       }
-      Change change = Transaction.read(new ByteReader(part.bytes())).over(draft, replica.format());
+      Change change = Transaction.read(new ByteReader(part.bytes())).over(draft);
       if (part.last()) {
         checkShowable.accept(change);
         doubts.settle(draft, change);

@@ -39,9 +39,9 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
    * Refuses, before it is proposed, an addition that is wrong by itself. At format 1 some nodes
    * compare PTRs byte by byte, so those lose their case.
    */
-  Transaction admitted(int format) {
+  Transaction admitted() {
     adds.forEach(record -> Admission.check(zone, record));
-    return format >= 2 ? this : new Transaction(zone, folded(deletes), folded(adds), base);
+    return this;
   }
 
   private static List<Rr> folded(List<Rr> records) {
@@ -49,7 +49,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
   }
 
   /** Gathers its edits, which are yet to be applied. */
-  Change over(Draft draft, int format) {
+  Change over(Draft draft) {
     if (base.length > 0 && !Arrays.equals(base, draft.head().chain())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
@@ -57,7 +57,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
               + zone
               + " was updated after this change was worked out; nothing was changed");
     }
-    Change change = new Change(draft, format);
+    Change change = new Change(draft);
     deletes.forEach(change::delete);
     for (Rr record : adds) {
       if (record.type() == Type.SOA) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -26,14 +26,14 @@ import java.util.function.Predicate;
 
 /** Applies clients' updates through the ledger. The state loop owns it. */
 public final class UpdateSubject implements StateModule<UpdateCommand> {
-  private final Replica replica;
+  private final StateContext replica;
   private final Ledger ledger;
   private final Predicate<Name> followsPrimary;
   private final Staging staging;
   private final Receipts receipts;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
-  public UpdateSubject(Replica replica, Ledger ledger, Predicate<Name> followsPrimary) {
+  public UpdateSubject(StateContext replica, Ledger ledger, Predicate<Name> followsPrimary) {
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
@@ -41,7 +41,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     receipts = new Receipts(replica);
   }
 
-  Replica replica() {
+  StateContext replica() {
     return replica;
   }
 
@@ -53,14 +53,6 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   public void reload() {
     staging.reload();
     receipts.reload();
-  }
-
-  /** The pieces that came before format 4 left no {@link Doubts}. */
-  @Override
-  public void upgrade(int format) {
-    if (format == 4) {
-      staging.startOver();
-    }
   }
 
   @Override
@@ -80,9 +72,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   @Override
   public Object apply(UpdateCommand command) {
-    return replica.format() == 1
-        ? run(command)
-        : ledger.bounded(replica.format(), () -> run(command));
+    return ledger.bounded(() -> run(command));
   }
 
   private Object run(UpdateCommand command) {
@@ -121,7 +111,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       for (; in.remaining() > 0; count++) {
         Transaction transaction = Transaction.read(in);
         Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
-        Change change = transaction.over(draft, replica.format());
+        Change change = transaction.over(draft);
         checkShowable(change);
         change.apply();
         serials.put(transaction.zone(), Serials.of(draft.soa()));
@@ -139,8 +129,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   private boolean bearsOut(DynamicUpdate update, int rcode, Map<Name, Draft> drafts) {
     try {
-      return update.bearsOut(
-          rcode, drafts.computeIfAbsent(update.zone(), this::draft), replica.format());
+      return update.bearsOut(rcode, drafts.computeIfAbsent(update.zone(), this::draft));
     } catch (Refusal _) {
       return false;
     }
@@ -150,9 +139,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private Object dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
     try {
       return update.applyTo(
-          drafts.computeIfAbsent(update.zone(), this::draft),
-          replica.format(),
-          this::checkShowable);
+          drafts.computeIfAbsent(update.zone(), this::draft), this::checkShowable);
     } catch (Refusal refusal) {
       return refusal;
     }
@@ -184,9 +171,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   /** An acknowledgement states a serial, so a zone that is held back takes only what frees it. */
   private void checkShowable(Change change) {
     Zone zone = requireNonNull(replica.zones().snapshot().get(change.soa().owner()));
-    if (replica.format() > 3
-        && SerialGuard.isHeldBack(replica.island(), zone)
-        && !change.signsNewVersion()) {
+    if (SerialGuard.isHeldBack(replica.island(), zone) && !change.signsNewVersion()) {
       throw SignerWaits.refusal(zone.apex());
     }
   }
@@ -205,9 +190,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
           Refusal.Reason.FORBIDDEN,
           "the zone " + apex + " belongs to the island " + origin + "; update it there");
     }
-    if (replica.format() > 2) {
-      checkNotMoved(zones, apex, origin);
-    }
+    checkNotMoved(zones, apex, origin);
     if (SerialGuard.isHeldBack(origin, zone) && !SignerWaits.has(replica.store(), apex)) {
       String cause =
           LapsedZones.has(replica.store(), apex)

@@ -1,17 +1,14 @@
 package interisland.origin.update;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
 import java.util.ArrayDeque;
@@ -46,7 +43,7 @@ public final class Updater {
 
   private record Showing(long position, CompletableFuture<Long> shown) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final RequestQueue queue;
   private final Views views;
   private volatile @Nullable Showing showing;
@@ -68,7 +65,7 @@ public final class Updater {
     for (Transaction given : transactions) {
       Transaction transaction;
       try {
-        transaction = given.admitted(replica.knownFormat());
+        transaction = given.admitted();
         checkNotMoved(given.zone());
       } catch (Refusal refusal) {
         stop = refusal;
@@ -119,13 +116,7 @@ public final class Updater {
    * updates do, or no update could name them.
    */
   public Zone admitted(Zone zone) {
-    if (replica.knownFormat() >= 2) {
-      return zone;
-    }
-    ZoneBuilder builder = new ZoneBuilder(zone.apex());
-    builder.add(requireNonNull(zone.soa()));
-    zone.names().forEach(name -> zone.at(name).forEach(record -> builder.add(record.folded())));
-    return builder.finish();
+    return zone;
   }
 
   /**
@@ -171,7 +162,7 @@ public final class Updater {
     }
     DynamicUpdate update;
     try {
-      update = DynamicUpdate.of(message).admitted(replica.knownFormat());
+      update = DynamicUpdate.of(message).admitted();
       checkNotMoved(update.zone());
     } catch (Refusal refusal) {
       return CompletableFuture.failedFuture(refusal);
@@ -181,7 +172,7 @@ public final class Updater {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
     ByteWriter out = new ByteWriter();
-    if (message.getTSIG() != null && replica.knownFormat() > 3) {
+    if (message.getTSIG() != null) {
       Receipts.Stub.of(message.getTSIG(), connection, replica.clock())
           .write(out.u8(Requests.SIGNED));
     } else {
@@ -235,11 +226,7 @@ public final class Updater {
   }
 
   /** Before format 3 the log would take the update, so it must not get there. */
-  private void checkNotMoved(Name apex) {
-    if (replica.knownFormat() < 3) {
-      UpdateSubject.checkNotMoved(views.latest().zones(), apex, replica.island());
-    }
-  }
+  private void checkNotMoved(Name apex) {}
 
   /** Null also on a node that has no view yet, where the log refuses the update. */
   private @Nullable Zone recent(Name apex) {

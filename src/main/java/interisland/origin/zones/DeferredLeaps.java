@@ -3,7 +3,7 @@ package interisland.origin.zones;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -20,11 +20,11 @@ import java.util.List;
  * it. This acts from format 4, and the state loop owns it.
  */
 public final class DeferredLeaps {
-  private final Replica replica;
+  private final StateContext replica;
   private final Ledger ledger;
   private final Endings endings;
 
-  public DeferredLeaps(Replica replica, Ledger ledger) {
+  public DeferredLeaps(StateContext replica, Ledger ledger) {
     this.replica = replica;
     this.ledger = ledger;
     endings = new Endings(replica, ledger);
@@ -83,15 +83,12 @@ public final class DeferredLeaps {
 
   /** The sum of the island's leaps that the zone's serial is known to be past. */
   private long leapt(Name apex) {
-    if (replica.format() < 4) {
-      return leaps();
-    }
     byte[] row = replica.store().get(key(apex));
     return row == null ? 0 : Cbor.decode(row, Long.class);
   }
 
   private void setLeapt(Name apex, long leapt) {
-    if (replica.format() < 4 || leapt == leapt(apex)) {
+    if (leapt == leapt(apex)) {
       return;
     }
     if (leapt == 0) {

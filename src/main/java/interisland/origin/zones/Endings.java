@@ -8,7 +8,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.LastShown;
@@ -51,11 +51,11 @@ public final class Endings {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch) {}
 
   /** What {@link Endings#firstSerial} reads of the state. */
-  record Numbering(OptionalInt last, int leap, int format) {
+  record Numbering(OptionalInt last, int leap) {
     int firstSerial(int proposed) {
       int shown = last.orElse(proposed - 1);
       int first = (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
-      if (format < 4 || last.isEmpty() || Serials.isNewer(first, shown)) {
+      if (last.isEmpty() || Serials.isNewer(first, shown)) {
         return first;
       }
       // The proposal and the leap together would go half way round the circle.
@@ -63,10 +63,10 @@ public final class Endings {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Ledger ledger;
 
-  public Endings(Replica replica, Ledger ledger) {
+  public Endings(StateContext replica, Ledger ledger) {
     this.replica = replica;
     this.ledger = ledger;
   }
@@ -110,7 +110,7 @@ public final class Endings {
 
   /** Notes the serials that a zone may repeat if it is added at this one, with no leap. */
   void keep(Name apex, int serial) {
-    if (replica.format() < 4 || firstSerial(apex, serial) == serial) {
+    if (firstSerial(apex, serial) == serial) {
       return;
     }
     if (owed(apex) > 0) {
@@ -141,9 +141,8 @@ public final class Endings {
     long owed = owed(apex);
     OptionalInt last = lastSerial(apex);
     // Half the range or more would lead back past a serial that is known to have been shown.
-    boolean inFull = replica.format() > 3 && (owed < Integer.MAX_VALUE || last.isEmpty());
-    return new Numbering(
-        last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)), replica.format());
+    boolean inFull = (owed < Integer.MAX_VALUE || last.isEmpty());
+    return new Numbering(last, (int) (inFull ? owed : Math.min(owed, Serials.MAX_LEAP)));
   }
 
   /** Refuses if no serial is newer than all that the apex may have shown (RFC 1982). */
@@ -199,7 +198,7 @@ public final class Endings {
             zone.head().sequence(),
             zone.head().digest(),
             zone.info().behind() ? Math.min(0, leapt) : leapt,
-            replica.format() > 3 ? zone.head().epoch() : null);
+            zone.head().epoch());
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());
     ledger.remove(zone.apex());

@@ -1,7 +1,7 @@
 package interisland.origin.zones;
 
 import interisland.base.codec.Cbor;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.zones.OwnZoneCommand.Filed;
@@ -47,9 +47,9 @@ public final class FiledVersions {
    */
   private record Row(long epoch, long loaded, long exported, @Nullable Loads loads) {}
 
-  private final Replica replica;
+  private final StateContext replica;
 
-  FiledVersions(Replica replica) {
+  FiledVersions(StateContext replica) {
     this.replica = replica;
   }
 
@@ -77,14 +77,6 @@ public final class FiledVersions {
     put(zone.apex(), new Row(zone.head().epoch(), sequence, NONE, loads));
   }
 
-  /**
-   * An earlier format tells of a restore only by its leap, and not which zones it folded updates
-   * into. So after one, no zone's first version counts as its file.
-   */
-  void beginAtUpgrade(Zone zone) {
-    begin(zone, Endings.leaps(replica.store()) > 0 ? NONE : 0);
-  }
-
   void note(Zone zone, Filed filed) {
     Head head = zone.head();
     if (filed.epoch() == head.epoch() && filed.sequence() <= head.sequence()) {
@@ -108,9 +100,7 @@ public final class FiledVersions {
   }
 
   void forget(Name apex) {
-    if (replica.format() > 3) {
-      replica.store().delete(key(apex));
-    }
+    replica.store().delete(key(apex));
   }
 
   /**
@@ -130,9 +120,7 @@ public final class FiledVersions {
   }
 
   private void put(Name apex, Row row) {
-    if (replica.format() > 3) {
-      replica.store().put(key(apex), Cbor.encode(row));
-    }
+    replica.store().put(key(apex), Cbor.encode(row));
   }
 
   private static byte[] key(Name apex) {

@@ -7,12 +7,11 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
-import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -41,7 +40,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   /** About five minutes. */
   private static final int TURNS_A_LOOK = 3000;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Endings endings;
   private final FiledVersions filed;
   private final Supplier<Federation> federation;
@@ -52,7 +51,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private long turns;
 
   public OwnZones(
-      Replica replica,
+      StateContext replica,
       Ledger ledger,
       Supplier<Federation> federation,
       Consumer<Name> infoChanged,
@@ -113,18 +112,6 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     return filed;
   }
 
-  /** Notes each zone's epoch, so that a restore is seen to have cut its history short. */
-  @Override
-  public void upgrade(int format) {
-    if (format == 4) {
-      for (Zone zone : replica.zones().snapshot().all()) {
-        if (SerialGuard.isNumberedBy(replica.island(), zone)) {
-          filed.beginAtUpgrade(zone);
-        }
-      }
-    }
-  }
-
   @Override
   public void reload() {
     uploads.reload();
@@ -134,7 +121,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // the next look tries again
   public void lead() {
-    if (++turns % TURNS_A_LOOK != 0 || replica.format() < 2) {
+    if (++turns % TURNS_A_LOOK != 0) {
       return;
     }
     Set<OwnZoneCommand.Abandon> before = lastSeen;

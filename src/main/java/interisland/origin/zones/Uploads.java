@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.journal.Ledger;
 import java.util.HashMap;
@@ -25,13 +25,13 @@ public final class Uploads {
   /** The records of an upload so far. It can be made again from the stored parts. */
   private record Building(Upload upload, boolean whole, ZoneAssembly assembly) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Function<Name, ByteWriter> uploadKey;
   private final Function<Name, ByteWriter> partsPrefix;
   private final Map<Name, Building> buildings = new HashMap<>();
 
   public Uploads(
-      Replica replica,
+      StateContext replica,
       Function<Name, ByteWriter> uploadKey,
       Function<Name, ByteWriter> partsPrefix) {
     this.replica = replica;

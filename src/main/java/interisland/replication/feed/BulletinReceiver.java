@@ -51,7 +51,7 @@ final class BulletinReceiver {
 
   /** Stores the message and returns true, if it is a list that is too long for one command. */
   boolean begin(Feed feed, byte[] message) {
-    if (context.replica().format() < 3 || !isLong(feed, message)) {
+    if (!isLong(feed, message)) {
       return false;
     }
     context.store().put(key(feed), message);
@@ -203,24 +203,20 @@ final class BulletinReceiver {
 
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
-      if (context.replica().format() > 3) {
-        state.nextZoneId = list.bulletin.nextZoneId();
-        compare(feed, list.bulletin.numberings(), sameEpoch);
-        new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
-      }
+      state.nextZoneId = list.bulletin.nextZoneId();
+      compare(feed, list.bulletin.numberings(), sameEpoch);
+      new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
       return beat;
     } else {
-      if (state.offeredEpoch != told.epoch() && context.replica().format() > 3) {
+      if (state.offeredEpoch != told.epoch()) {
         ShortLeaps.tell(context, feed.origin, told.epoch());
       }
       state.offeredEpoch = told.epoch();
-      if (context.replica().format() > 2) {
-        state.unoffered =
-            feed.catalog.all().stream()
-                .filter(listing -> list.get(listing.apex()) == null)
-                .map(Listing::id)
-                .toList();
-      }
+      state.unoffered =
+          feed.catalog.all().stream()
+              .filter(listing -> list.get(listing.apex()) == null)
+              .map(Listing::id)
+              .toList();
     }
     return null;
   }

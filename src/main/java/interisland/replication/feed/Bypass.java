@@ -31,9 +31,6 @@ final class Bypass {
     if (hub.equals(feed.origin)) {
       return false;
     }
-    if (context.replica().format() < 4) {
-      return isUnheard(feed.origin, hub, now);
-    }
     boolean already = feed.origin.equals(feed.state.upstream);
     return gaps.isAway(context.directory().routes(), feed.origin, hub, now, already)
         || (isDeaf(hub, now)
@@ -43,14 +40,15 @@ final class Bypass {
 
   /** If hub and origin are both older, nobody keeps our history during a return to the hub. */
   private boolean mayLeaveEarly(String origin, String hub) {
-    return !context.post().isKnownToBeBelow(hub, 4) || context.post().format(origin) > 3;
+    return true;
   }
 
   /** Holds until the hub acknowledges something. */
   private boolean isDeaf(String hub, long now) {
-    long since = context.post().unacknowledgedSince(hub, Transport.Channel.CONTROL).orElse(now);
+    long since =
+        context.transport().unacknowledgedSince(hub, Transport.Channel.CONTROL).orElse(now);
     return now - since >= LEAST_PATIENCE_MS
-        && context.post().roundTrip(hub, since).stream()
+        && context.transport().roundTrip(hub, since).stream()
             .anyMatch(back -> now - back >= patience(back - since));
   }
 
@@ -65,7 +63,7 @@ final class Bypass {
     Set<Leg> barred = new HashSet<>();
     routes.plan().neighbours(hub).forEach(party -> barred.add(new Leg(party, hub)));
     if (!already) {
-      context.post().silent().forEach(neighbour -> barred.add(new Leg(self, neighbour)));
+      context.transport().silent().forEach(neighbour -> barred.add(new Leg(self, neighbour)));
     }
     long hour = HubGaps.hourOf(now);
     return routes.routeWithout(origin, self, hour, barred).isPresent()
@@ -74,10 +72,10 @@ final class Bypass {
 
   /** The rule before format 4. */
   private boolean isUnheard(String origin, String hub, long now) {
-    long since = context.post().unansweredSince(hub).orElse(now);
+    long since = context.transport().unansweredSince(hub).orElse(now);
     Routes routes = context.directory().routes();
     return now - since >= MOST_PATIENCE_MS
-        && context.post().roundTrip(hub, since).stream()
+        && context.transport().roundTrip(hub, since).stream()
             .anyMatch(back -> now - back >= MOST_PATIENCE_MS)
         && routes.route(origin, context.island(), since, 0, Set.of(hub)).isPresent()
         && routes.route(context.island(), origin, since, 0, Set.of(hub)).isPresent();

@@ -1,13 +1,10 @@
 package interisland.replication.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.zone.Zone;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
@@ -38,7 +35,7 @@ final class Carryover {
     begin(own, new Epochs(own.epoch(), context.replica().epoch()));
     for (Listing listing : own.catalog.all()) {
       Zone zone = own.held(listing.id());
-      if (zone != null && context.replica().format() > 3) {
+      if (zone != null) {
         own.carriedHeads.put(listing.id(), heads(context, own, listing.id(), zone));
       } else if (zone != null) {
         own.carried.put(listing.id(), zone.head().sequence());
@@ -95,49 +92,27 @@ final class Carryover {
 
   /** Tells a subscriber about the zones that it holds, if it has yet to adopt that epoch. */
   static void tell(Context context, Feed feed, FeedSubscriber subscriber, long epoch) {
-    if (!new Epochs(subscriber.state.epoch, epoch).equals(feed.state.carriedBetween)
-        || context.replica().format() < 3
-        || context.post().format(subscriber.island) < 3) {
+    if (!new Epochs(subscriber.state.epoch, epoch).equals(feed.state.carriedBetween)) {
       return;
     }
-    if (context.replica().format() < 4) {
-      tellSequences(context, feed, subscriber, epoch);
-    } else if (context.post().format(subscriber.island) > 3) {
-      subscriber.cursors.keys().stream()
-          .flatMap(
-              id ->
-                  Optional.ofNullable(feed.carriedHeads.get(id)).stream()
-                      .flatMap(heads -> heads.checks().reversed().entrySet().stream())
-                      .map(
-                          head ->
-                              new Control.Position(
-                                  id, head.getKey(), head.getValue(), Control.Mode.FOLLOW)))
-          .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
-          .forEach(
-              heads ->
-                  context.send(
-                      subscriber.island,
-                      new Control(
-                          feed.origin,
-                          subscriber.state.session,
-                          new Control.CarriedHeads(epoch, heads))));
-    }
-  }
-
-  private static void tellSequences(
-      Context context, Feed feed, FeedSubscriber subscriber, long epoch) {
     subscriber.cursors.keys().stream()
-        .filter(id -> feed.carried.get(id) != null)
+        .flatMap(
+            id ->
+                Optional.ofNullable(feed.carriedHeads.get(id)).stream()
+                    .flatMap(heads -> heads.checks().reversed().entrySet().stream())
+                    .map(
+                        head ->
+                            new Control.Position(
+                                id, head.getKey(), head.getValue(), Control.Mode.FOLLOW)))
         .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
         .forEach(
-            ids -> {
-              SortedMap<Long, Long> sequences = new TreeMap<>();
-              ids.forEach(id -> sequences.put(id, requireNonNull(feed.carried.get(id))));
-              Control control =
-                  new Control(
-                      feed.origin, subscriber.state.session, new Control.Carried(epoch, sequences));
-              context.send(subscriber.island, control);
-            });
+            heads ->
+                context.send(
+                    subscriber.island,
+                    new Control(
+                        feed.origin,
+                        subscriber.state.session,
+                        new Control.CarriedHeads(epoch, heads))));
   }
 
   /**

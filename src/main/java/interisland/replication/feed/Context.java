@@ -3,7 +3,7 @@ package interisland.replication.feed;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Store;
 import interisland.cluster.state.Command;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of the feeds borrow from their node. */
-record Context(Replica replica, Ledger ledger, Transport post, Directory directory) {
+record Context(StateContext replica, Ledger ledger, Transport transport, Directory directory) {
   private static final String PURPOSE = "feed";
   private static final int ZONE_WORK = 16;
 
@@ -47,11 +47,11 @@ record Context(Replica replica, Ledger ledger, Transport post, Directory directo
 
   /** Counts a message's work on so many zones, which compress to almost nothing. */
   void spendOnZones(long zones) {
-    post.spend(zones * ZONE_WORK);
+    transport.spend(zones * ZONE_WORK);
   }
 
   void send(String island, Control control) {
-    post.send(island, Transport.Channel.CONTROL, control.encode());
+    transport.send(island, Transport.Channel.CONTROL, control.encode());
   }
 
   /** Any thread may call. */

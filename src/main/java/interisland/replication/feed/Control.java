@@ -45,18 +45,7 @@ record Control(String origin, long session, Body body, Evidence evidence) {
   }
 
   /** What is said. */
-  sealed interface Body {
-    /** The first format that has this message. */
-    default int format() {
-      return switch (this) {
-        case Ask _, Kept _, CarriedHeads _, Note _, Hidden _, Shown _, Gained _, Ceded _ -> 4;
-        case Forgotten _, Withdrawn _, Recall _, Recalled _ -> 4;
-        case Compare _, Diverged _ -> 4;
-        case Carried _ -> 3;
-        default -> 1;
-      };
-    }
-  }
+  sealed interface Body {}
 
   /**
    * Starts a session, in place of any other, from the list and the zones that are held.

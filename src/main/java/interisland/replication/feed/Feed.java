@@ -337,16 +337,13 @@ final class Feed {
   /** Whether a whole replica that has forked and left the list is kept until an adoption. */
   boolean isSetAside(Name apex) {
     Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
-    return zone != null && zone.whole() && context.replica().format() > 3;
+    return zone != null && zone.whole();
   }
 
   /** Whether a forked replica of either kind is kept that the list does not have. */
   boolean keepsUnlisted(Name apex) {
     Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
-    return zone != null
-        && zone.soa() != null
-        && catalog.get(apex) == null
-        && context.replica().format() > 3;
+    return zone != null && zone.soa() != null && catalog.get(apex) == null;
   }
 
   /** The replicas that have something to show, and are withheld until they have caught up. */

@@ -41,9 +41,6 @@ final class FeedFounding {
    * that knew an earlier life of ours then says so at once, and not after its next long silence.
    */
   void greet() {
-    if (context.replica().format() < 3) {
-      return;
-    }
     String self = context.island();
     FeedTopology topology = registry.topology();
     topology.federation.parties().stream()
@@ -56,12 +53,12 @@ final class FeedFounding {
   }
 
   /** Every island works out the same sessions from the same facts, so no message is needed. */
-  void seed(Map<String, List<ZonePattern>> patterns, List<Feeds.SeedZone> zones) {
+  void seed(Map<String, List<ZonePattern>> patterns, List<SeedZone> zones) {
     FeedTopology topology = registry.topology();
     Map<String, SortedMap<String, List<ZonePattern>>> subscribers = subscribers(patterns);
     subscribers.keySet().forEach(registry::follow);
-    Map<String, List<Feeds.SeedZone>> byOrigin =
-        zones.stream().collect(Collectors.groupingBy(Feeds.SeedZone::origin));
+    Map<String, List<SeedZone>> byOrigin =
+        zones.stream().collect(Collectors.groupingBy(SeedZone::origin));
     for (Feed feed : registry.all()) {
       SortedMap<String, List<ZonePattern>> behind =
           subscribers.getOrDefault(feed.origin, new TreeMap<>());
@@ -74,7 +71,7 @@ final class FeedFounding {
       }
       behind.forEach(
           (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
-      feed.subscribers.values().forEach(each -> each.state.seeded = context.replica().format() > 3);
+      feed.subscribers.values().forEach(each -> each.state.seeded = true);
     }
   }
 
@@ -117,12 +114,11 @@ final class FeedFounding {
   }
 
   /** Lists the zones as their origin's first heartbeat does, and creates those that are wanted. */
-  private void fill(Feed feed, List<Feeds.SeedZone> zones) {
+  private void fill(Feed feed, List<SeedZone> zones) {
     long epoch = context.replica().epoch();
-    List<Feeds.SeedZone> sorted =
-        zones.stream().sorted(Comparator.comparing(Feeds.SeedZone::apex)).toList();
+    List<SeedZone> sorted = zones.stream().sorted(Comparator.comparing(SeedZone::apex)).toList();
     List<Listing> listings = new ArrayList<>();
-    for (Feeds.SeedZone zone : sorted) {
+    for (SeedZone zone : sorted) {
       Listing.Shape shape = new Listing.Shape(zone.apex(), epoch, zone.staleAfterMs(), true);
       listings.add(new Listing(listings.size() + 1L, shape, 0, ZoneInfo.WITH_ORIGIN));
     }
@@ -134,7 +130,7 @@ final class FeedFounding {
         change);
     context.editor().setConfirmedAt(feed.origin, now);
     for (int i = 0; i < sorted.size(); i++) {
-      Feeds.SeedZone zone = sorted.get(i);
+      SeedZone zone = sorted.get(i);
       if (feed.takes(zone.apex())) {
         context
             .ledger()
@@ -170,13 +166,11 @@ final class FeedFounding {
     long now = context.replica().time();
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
-    if (context.replica().format() > 3) {
-      Hiding.doubt(registry.own());
-      registry.own().state.outrunBy.clear();
-      registry.settings.serialsHeard = new TreeSet<>();
-    }
+    Hiding.doubt(registry.own());
+    registry.own().state.outrunBy.clear();
+    registry.settings.serialsHeard = new TreeSet<>();
     for (Feed feed : registry.all()) {
-      if (!feed.own && context.replica().format() > 2) {
+      if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their
         // origin.
         List<ZonePattern> patterns = new ArrayList<>(feed.state.inherited);

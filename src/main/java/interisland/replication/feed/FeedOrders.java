@@ -111,14 +111,12 @@ final class FeedOrders {
       news |= feed.wants(apex);
     }
     restart(feed, feed.state.refills.addAll(feed.state.forked) || news);
-    if (context.replica().format() > 3) {
-      // No copy will replace a zone that was kept only for its fork.
-      feed.state.forked.stream()
-          .map(feed.catalog::require)
-          .filter(listing -> !feed.wants(listing.apex()))
-          .toList()
-          .forEach(listing -> replicas.place(feed, listing));
-    }
+    // No copy will replace a zone that was kept only for its fork.
+    feed.state.forked.stream()
+        .map(feed.catalog::require)
+        .filter(listing -> !feed.wants(listing.apex()))
+        .toList()
+        .forEach(listing -> replicas.place(feed, listing));
   }
 
   void refill(Name apex) {
@@ -147,7 +145,7 @@ final class FeedOrders {
   Feed unconfirmed(String origin) {
     Feed feed = registry.get().find(origin);
     // Names can be fetched before their origin's list has come.
-    boolean mayHold = feed != null && (feed.listed() || context.replica().format() > 2);
+    boolean mayHold = feed != null;
     if (feed == null || feed.own || !feed.awaitsRecovery() || !mayHold) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");

@@ -66,11 +66,11 @@ final class FeedReceiver {
       case FeedMessage.Piece piece -> piece(feed, piece);
       case FeedMessage.LastStep last -> segment(feed, last.segment(), context.ledger()::resume);
       case FeedMessage.Part part -> {
-        context.post().spend(Transport.WORK_A_COMMAND);
+        context.transport().spend(Transport.WORK_A_COMMAND);
         copies.apply(feed, part);
       }
       case FeedMessage.CopyEnds ends -> {
-        context.post().spend(Transport.WORK_A_COMMAND);
+        context.transport().spend(Transport.WORK_A_COMMAND);
         copies.apply(feed, ends);
       }
     }
@@ -127,7 +127,7 @@ final class FeedReceiver {
     if (draft.pieces() != piece.index()) {
       throw new MalformedException("a piece of a transaction does not follow the last");
     }
-    context.post().spend(Transport.WORK_A_COMMAND);
+    context.transport().spend(Transport.WORK_A_COMMAND);
     draft.applyEncodedPiece(DeltaCodec.open(piece.encoded()));
     ledger.stage(draft);
   }
@@ -145,7 +145,7 @@ final class FeedReceiver {
       drafts.put(run.id(), draft);
     }
     context.spendOnZones(drafts.size());
-    context.post().spend(encoded.edits() * EDIT_WORK);
+    context.transport().spend(encoded.edits() * EDIT_WORK);
     byte[] check = feed.origin.equals(feed.state.upstream) ? segment.check() : new byte[0];
     List<Seal.Opened> seals = new ArrayList<>();
     for (FeedMessage.Sealed<FeedMessage.Run> group : segment.groups()) {

@@ -88,7 +88,7 @@ final class FeedSender {
         .filter(subscriber -> feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
     while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
-      Round round = new Round(context.post(), List.copyOf(waiting));
+      Round round = new Round(context.transport(), List.copyOf(waiting));
       waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
       // Those that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =

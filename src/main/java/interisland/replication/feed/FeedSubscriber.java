@@ -110,7 +110,7 @@ final class FeedSubscriber {
   }
 
   boolean readsFormat4(Context context) {
-    return context.replica().format() > 3 && (state.seeded || context.post().format(island) > 3);
+    return true;
   }
 
   boolean wants(Name apex) {

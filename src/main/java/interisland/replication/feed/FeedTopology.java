@@ -155,9 +155,9 @@ final class FeedTopology {
    * The time from which an origin's word ages: the one that it states, unless the word cannot have
    * come so fast. Then the origin's clock is ahead.
    */
-  long believed(String origin, long stated, long arrivedAt, int format) {
+  long believed(String origin, long stated, long arrivedAt) {
     long time = Math.max(0, Math.min(stated, arrivedAt - lightMs(origin)));
-    return format > 3 ? Departures.latest(routes, origin, self, time, arrivedAt) : time;
+    return Departures.latest(routes, origin, self, time, arrivedAt);
   }
 
   /** The least time in which anything from the origin can get here. */

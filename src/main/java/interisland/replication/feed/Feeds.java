@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -31,64 +31,13 @@ import org.jspecify.annotations.Nullable;
  * every subject that changes zones or the directory, so that it finishes each entry after them.
  */
 public final class Feeds implements StateModule<FeedCommand> {
-  /**
-   * Hears, while a command is applied, of changes to other islands' zones that are no transactions.
-   */
-  public interface Listener {
-    /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
-    default void zoneChanged(Name apex) {}
-
-    /** These whole replicas are about to turn partial together, and may keep names. */
-    default void turningPartial(String origin, List<Name> apexes) {}
-
-    /** The names that a whole replica should go on answering once it is partial. */
-    default List<Name> namesToKeep(String origin, Name apex) {
-      return List.of();
-    }
-
-    /** A replica has become partial, with these verdicts and the head that it had. */
-    default void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {}
-
-    /** Whether the origin may have gone back, and has yet to confirm a partial replica's head. */
-    default boolean isSuspect(String origin, Name apex) {
-      return false;
-    }
-
-    /** Suffixes have changed hands, and the replicas have followed. */
-    default void suffixesMoved() {}
-
-    /** One of our own zones was hidden or published. */
-    default void hidingChanged(Name apex) {}
-
-    /** The origin's zone list has come, and its claims say so. */
-    default void listed(String origin) {}
-
-    /** The island has found out that it ran before it was formed, and has forgotten its serials. */
-    default void formedAgain() {}
-
-    /** An operator has adopted the origin's side of its forks, or its new epoch. */
-    default void adopted(String origin) {}
-
-    /**
-     * An operator has ordered the origin's zones shown as they are held, as if confirmed at this
-     * time.
-     */
-    default void servedStale(String origin, long time) {}
-  }
-
-  /**
-   * A zone of a seeded lab.
-   *
-   * @param built called only if this island holds the zone whole
-   */
-  public record SeedZone(String origin, Name apex, long staleAfterMs, Supplier<Zone> built) {}
 
   private static final long ALARM_PAUSE_MS = 1000;
   private static final int CHECKS_A_MEASURE = 30;
   private static final int MEASURED_A_CHECK = 100;
 
   private final Context context;
-  private final List<Listener> listeners = new ArrayList<>();
+  private final List<FeedListener> listeners = new ArrayList<>();
   private final Serving serving;
   private final Replicas replicas;
   private final Heartbeats heartbeats;
@@ -108,12 +57,12 @@ public final class Feeds implements StateModule<FeedCommand> {
    * @param secret one that the island has had since its founding
    */
   public Feeds(
-      Replica replica,
+      StateContext replica,
       Ledger ledger,
-      Transport post,
+      Transport transport,
       Directory directory,
       Supplier<byte[]> secret) {
-    context = new Context(replica, ledger, post, directory);
+    context = new Context(replica, ledger, transport, directory);
     serving = new Serving(context, () -> registry().topology());
     replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
     heartbeats =
@@ -143,9 +92,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
-    post.listen(Transport.Channel.CONTROL, sessions);
+    transport.listen(Transport.Channel.CONTROL, sessions);
     for (SessionStream lane : SessionStream.values()) {
-      post.listen(lane.channel, sessions.reader(lane));
+      transport.listen(lane.channel, sessions.reader(lane));
     }
     ledger.listen(
         new Ledger.Listener() {
@@ -192,7 +141,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     return loaded;
   }
 
-  private final class Broadcast implements Listener {
+  private final class Broadcast implements FeedListener {
     @Override
     public void zoneChanged(Name apex) {
       listeners.forEach(listener -> listener.zoneChanged(apex));
@@ -220,7 +169,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
     @Override
     public void suffixesMoved() {
-      listeners.forEach(Listener::suffixesMoved);
+      listeners.forEach(FeedListener::suffixesMoved);
     }
 
     @Override
@@ -231,11 +180,11 @@ public final class Feeds implements StateModule<FeedCommand> {
 
     @Override
     public void formedAgain() {
-      listeners.forEach(Listener::formedAgain);
+      listeners.forEach(FeedListener::formedAgain);
     }
   }
 
-  public void listen(Listener listener) {
+  public void listen(FeedListener listener) {
     listeners.add(listener);
   }
 
@@ -271,7 +220,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** The time from which an origin's word ages, if it states this one and arrives now. */
   public long believed(String origin, long stated, long now) {
-    return registry().topology().believed(origin, stated, now, context.replica().format());
+    return registry().topology().believed(origin, stated, now);
   }
 
   /** Starts following the lists that will tell of an awaited name's zone. Only in a command. */
@@ -398,7 +347,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   private void begin(List<ZonePattern> patterns) {
     context.editor().setConfirmedAt(context.island(), Zones.ALWAYS);
     registry().choose(patterns);
-    registry().settings.firstLife = context.replica().format() > 2;
+    registry().settings.firstLife = true;
     finishEntry();
   }
 
@@ -432,17 +381,12 @@ public final class Feeds implements StateModule<FeedCommand> {
    * At a restore: the zones whose serials the operator chose, which no other island's word moves.
    */
   public void keepSerials(Set<Name> apexes) {
-    if (context.replica().format() > 3) {
-      registry().settings.chosenSerials = new TreeSet<>(apexes);
-    }
+    registry().settings.chosenSerials = new TreeSet<>(apexes);
   }
 
   private FeedFounding founding() {
     return new FeedFounding(context, registry(), serving, heartbeats, reporter);
   }
-
-  /** An origin, the island that its feed comes from, and the time in its last heartbeat. */
-  public record Pulse(String origin, String upstream, long time) {}
 
   /** The origins that are followed and have been heard. Unlike the status, this walks no zones. */
   public List<Pulse> pulses() {
@@ -550,10 +494,8 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
     hiding.followMoves();
-    if (context.replica().format() > 3) {
-      // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
-      publisher.finishEntry(registry().own());
-    }
+    // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
+    publisher.finishEntry(registry().own());
     if (hiding.endDoubt()) {
       registry().own().catalog.all().forEach(listing -> released(listing.apex()));
     }
@@ -568,27 +510,6 @@ public final class Feeds implements StateModule<FeedCommand> {
         feed.touched.clear();
         leader.hurry(feed);
       }
-    }
-  }
-
-  /** Format 2 passed over a zone that moved away from here for good, and could not decline one. */
-  @Override
-  public void upgrade(int format) {
-    if (format == 4) {
-      registry().successions.showClaims();
-      registry()
-          .all()
-          .forEach(
-              feed ->
-                  feed.subscribers
-                      .values()
-                      .forEach(each -> each.state.placeless = each.state.opening));
-    }
-    if (format == 4 && !registry().settings.hidden.isEmpty()) {
-      hiding.note(List.of());
-    }
-    if (format == 3) {
-      registry().moves.reassign(replicas, serving);
     }
   }
 

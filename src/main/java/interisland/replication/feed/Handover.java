@@ -36,7 +36,7 @@ final class Handover {
 
   /** Whether the upstream can be asked. Before format 4, being current by its way has to do. */
   boolean canAsk(Feed feed) {
-    return feed.state.upstream != null && context.post().format(feed.state.upstream) > 3;
+    return feed.state.upstream != null;
   }
 
   boolean isDue(Feed feed) {
@@ -57,7 +57,7 @@ final class Handover {
         .filter(
             island ->
                 !island.equals(topology.get().upstream(feed.origin))
-                    || context.post().unacknowledgedSince(island, Channel.CONTROL).isEmpty())
+                    || context.transport().unacknowledgedSince(island, Channel.CONTROL).isEmpty())
         .toList();
   }
 

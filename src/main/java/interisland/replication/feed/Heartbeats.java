@@ -31,14 +31,14 @@ final class Heartbeats {
   private final Serving serving;
   private final Replicas replicas;
   private final Supplier<FeedTopology> topology;
-  private final Feeds.Listener listener;
+  private final FeedListener listener;
 
   Heartbeats(
       Context context,
       Serving serving,
       Replicas replicas,
       Supplier<FeedTopology> topology,
-      Feeds.Listener listener) {
+      FeedListener listener) {
     this.context = context;
     this.serving = serving;
     this.replicas = replicas;
@@ -131,12 +131,9 @@ final class Heartbeats {
 
   /** Makes the zones that have caught up as fresh as the heartbeat, and returns that time. */
   long vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
-    long time =
-        topology.get().believed(feed.origin, beat.time(), arrivedAt, context.replica().format());
+    long time = topology.get().believed(feed.origin, beat.time(), arrivedAt);
     context.editor().setConfirmedAt(feed.origin, time);
-    if (context.replica().format() > 3) {
-      feed.state.aheadMs = Math.max(0, beat.time() - time);
-    }
+    feed.state.aheadMs = Math.max(0, beat.time() - time);
     return time;
   }
 
@@ -163,7 +160,7 @@ final class Heartbeats {
   private Sorted letGo(Feed feed, boolean newEpoch, Catalog.Change change) {
     Sorted sorted =
         new Sorted(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashSet<>());
-    boolean keepsForks = !feed.own && !newEpoch && context.replica().format() > 3;
+    boolean keepsForks = !feed.own && !newEpoch;
     change.delisted().forEach(id -> sorted.gone.add(requireNonNull(feed.catalog.get(id))));
     for (Listing listing : change.listed()) {
       Listing old = feed.catalog.get(listing.id());
@@ -205,8 +202,7 @@ final class Heartbeats {
   }
 
   private boolean goesOn(Feed feed, Listing old, Listing listing) {
-    return old.sameHistory(listing)
-        || (context.replica().format() > 3 && old.isMendedBy(listing, feed.epoch()));
+    return old.sameHistory(listing) || (old.isMendedBy(listing, feed.epoch()));
   }
 
   private boolean holdsNames(Feed feed, Name apex) {
@@ -247,7 +243,7 @@ final class Heartbeats {
   private void show(Feed feed, List<Listing> added, List<Listing> moved) {
     added.forEach(listing -> replicas.place(feed, listing));
     moved.forEach(listing -> replicas.refresh(feed, listing));
-    if (context.replica().format() > 2 && added.stream().anyMatch(feed::declines)) {
+    if (added.stream().anyMatch(feed::declines)) {
       feed.endSession(); // only an opening can tell the upstream not to send it
     }
     feed.state.widened |= feed.state.narrowed && !added.isEmpty();
@@ -255,14 +251,12 @@ final class Heartbeats {
 
   private void confirmRestore(Feed feed, long time) {
     Feed.State state = feed.state;
-    if (context.replica().format() > 1) {
-      // A clock that was ahead at the restore has been set right, and the restore is still past.
-      state.restoredAt = Math.min(state.restoredAt, context.replica().time());
-    }
+    // A clock that was ahead at the restore has been set right, and the restore is still past.
+    state.restoredAt = Math.min(state.restoredAt, context.replica().time());
     if (state.unconfirmed && time >= state.restoredAt) {
       // The origin's heads after the restore are no older than anything shown before it.
       state.unconfirmed = false;
-      state.recovering = context.replica().format() > 3;
+      state.recovering = true;
       for (long id : feed.holdings.keys()) {
         Holding holding = requireNonNull(feed.holdings.get(id));
         Listing listing = requireNonNull(feed.catalog.get(id));

@@ -74,9 +74,6 @@ record HiddenMoves(Context context, Registry registry) {
 
   /** After the ceded zones have been found. */
   void suffixesMoved(List<Claim> before) {
-    if (context.replica().format() < 4) {
-      return;
-    }
     String self = context.island();
     Map<Name, String> owners = new HashMap<>();
     if (registry.settings.hiddenMoves != null) {
@@ -119,12 +116,7 @@ record HiddenMoves(Context context, Registry registry) {
     return state().untold.computeIfAbsent(heir, _ -> new TreeSet<>());
   }
 
-  void learnFormat(String island) {
-    if (context.post().format(island) == 1) {
-      // Every version passes over this, and its acknowledgement shows the format.
-      context.send(island, new Control(context.island(), 0, new Control.Unknown()));
-    }
-  }
+  void learnFormat(String island) {}
 
   private NavigableSet<Name> owed(String heir) {
     var _ = untold(heir);
@@ -226,25 +218,19 @@ record HiddenMoves(Context context, Registry registry) {
 
   /** Returns whether nothing is left to wait for. An island before format 4 cannot be told. */
   private boolean tell(String heir, NavigableSet<Name> apexes) {
-    int format = context.post().format(heir);
-    if (format == 1 && registry.topology().isIsland(heir)) {
-      return false;
-    }
     NavigableSet<Name> suffixes = state().ceded.remove(heir);
-    if (format > 3) {
-      // The live zones go first, so that they get the patterns which the new origin can spare.
-      Map<Boolean, List<Name>> byLife =
-          apexes.stream()
-              .filter(registry::isHidden)
-              .collect(Collectors.partitioningBy(registry.moves.ceded::contains));
-      Stream.of(true, false).map(byLife::get).forEach(names -> name(heir, names));
-      if (suffixes != null && suffixes.isEmpty()) {
-        send(heir, ceded(heir, List.of()));
-      } else if (suffixes != null) {
-        suffixes.stream()
-            .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
-            .forEach(some -> send(heir, ceded(heir, some)));
-      }
+    // The live zones go first, so that they get the patterns which the new origin can spare.
+    Map<Boolean, List<Name>> byLife =
+        apexes.stream()
+            .filter(registry::isHidden)
+            .collect(Collectors.partitioningBy(registry.moves.ceded::contains));
+    Stream.of(true, false).map(byLife::get).forEach(names -> name(heir, names));
+    if (suffixes != null && suffixes.isEmpty()) {
+      send(heir, ceded(heir, List.of()));
+    } else if (suffixes != null) {
+      suffixes.stream()
+          .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
+          .forEach(some -> send(heir, ceded(heir, some)));
     }
     state().waitingSince.remove(heir);
     return true;

@@ -63,7 +63,7 @@ final class Hiding {
     registry.get().vetting.settle().forEach(this::follow);
     publisher.finishEntry(own);
     boolean differs = !before.equals(registry.get().settings.hidden);
-    if (differs && context.replica().format() > 3) {
+    if (differs) {
       note(before);
       announceAbsent(old);
     }
@@ -270,9 +270,7 @@ final class Hiding {
     state.witnesses.removeIf(island -> !registry.get().topology().isIsland(island));
     state.witnessesAsked.retainAll(state.witnesses);
     for (String island : state.witnesses) {
-      if (context.replica().format() > 3
-          && context.post().format(island) > 3
-          && state.witnessesAsked.add(island)) {
+      if (state.witnessesAsked.add(island)) {
         Control.Body question = new Control.Recall(context.replica().epoch());
         context.send(island, new Control(context.island(), 0, question));
       }
@@ -307,7 +305,7 @@ final class Hiding {
     if (note == null) {
       return;
     }
-    if (feed.state.owesNote && context.post().format(feed.origin) > 3) {
+    if (feed.state.owesNote) {
       feed.state.owesNote = false;
       giveBack(feed);
     }

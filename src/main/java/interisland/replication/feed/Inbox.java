@@ -193,12 +193,8 @@ final class Inbox {
     } catch (UncheckedIOException e) {
       throw e; // our own disk, and not the message
     } catch (RuntimeException e) {
-      boolean mends = context.replica().format() > 1;
-      if (!mends && !(e instanceof MalformedException || e instanceof Refusal)) {
-        throw e;
-      }
       String reason = reason(feed, e);
-      if (mends && message != null && feed.origin.equals(feed.state.upstream)) {
+      if (message != null && feed.origin.equals(feed.state.upstream)) {
         countFailure(feed, message, reason);
       }
       reject(feed, reason);
@@ -209,7 +205,7 @@ final class Inbox {
   private String reason(Feed feed, RuntimeException e) {
     boolean ours =
         (e instanceof MalformedException || e instanceof Refusal) && e.getCause() == null;
-    if (ours || context.replica().format() < 3) {
+    if (ours) {
       return String.valueOf(e.getMessage());
     }
     LOG.warn("a message of the feed of {} could not be applied", feed.origin, e);
@@ -228,13 +224,8 @@ final class Inbox {
           case FeedMessage.Bulletin _, FeedMessage.Part _, FeedMessage.CopyEnds _ -> Stream.empty();
         };
     List<Long> held = zones.filter(id -> feed.held(id) != null).toList();
-    if (context.replica().format() > 2) {
-      held.forEach(id -> feed.state.failed.merge(id, 1, Integer::sum));
-      feed.state.failure = held.isEmpty() ? feed.state.failure : reason;
-    } else if (!held.isEmpty() && ++feed.state.failures >= Feed.FAILURES_BEFORE_STOP) {
-      feed.state.failures = 0;
-      feed.state.refills.addAll(held);
-    }
+    held.forEach(id -> feed.state.failed.merge(id, 1, Integer::sum));
+    feed.state.failure = held.isEmpty() ? feed.state.failure : reason;
   }
 
   /** Later messages build on the one that failed, so only a new session can go on. */

@@ -360,9 +360,7 @@ final class Inspector {
           ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
                       + " Add each there from `interisland zone export %2$s`, and then remove it here")
                   .formatted(ceded.size(), ceded.first(), owner)
-              + (context.replica().format() < 3
-                  ? ". Updates go on at gateways of 0.2 or earlier, so upgrade all before the export"
-                  : "")
+              + ("")
               + warning);
     }
   }
@@ -383,7 +381,7 @@ final class Inspector {
           feed.progress,
           context.replica().clock().now(),
           context.replica().loop().nanos(),
-          at -> context.post().roundTrip(feed.origin, at),
+          at -> context.transport().roundTrip(feed.origin, at),
           "zones of it are missing or behind here, and nothing has come for them in three round"
               + " trips. Check the alarms there and at "
               + topology.upstream(feed.origin)
@@ -402,7 +400,7 @@ final class Inspector {
         excuses.computeIfAbsent(
             key,
             _ -> {
-              long back = context.post().roundTrip(key.getLast(), now).orElse(now);
+              long back = context.transport().roundTrip(key.getLast(), now).orElse(now);
               return new Excuse(now, back - now > BLACKOUT_MS ? back + BLACKOUT_MS : now, 0);
             });
     if (now < excuse.until) {

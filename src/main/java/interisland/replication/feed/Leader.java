@@ -75,7 +75,7 @@ final class Leader {
     for (Feed feed :
         agenda.take(
             registry.get().feeds,
-            island -> context.post().room(island, Transport.Channel.DELTA) > 0)) {
+            island -> context.transport().room(island, Transport.Channel.DELTA) > 0)) {
       serve(feed);
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
@@ -122,7 +122,7 @@ final class Leader {
             SHORTEST_BEAT_PAUSE_REAL_MS);
     return context.since(own.state.beat.time()) >= pause
         && own.subscribers.keySet().stream()
-            .anyMatch(island -> context.post().room(island, Transport.Channel.DELTA) > 0);
+            .anyMatch(island -> context.transport().room(island, Transport.Channel.DELTA) > 0);
   }
 
   private void propose(FeedCommand command, Runnable then) {

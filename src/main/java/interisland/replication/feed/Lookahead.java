@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.cluster.state.Preparation;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +23,10 @@ final class Lookahead {
 
   private record Begun(List<Object> inputs, Preparation<?> work) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Map<String, Begun> begun = new HashMap<>();
 
-  Lookahead(Replica replica) {
+  Lookahead(StateContext replica) {
     this.replica = replica;
   }
 

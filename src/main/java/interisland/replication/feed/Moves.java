@@ -31,9 +31,9 @@ final class Moves {
 
   private final Context context;
   private final Registry registry;
-  private final Feeds.Listener listener;
+  private final FeedListener listener;
 
-  Moves(Context context, Registry registry, Feeds.Listener listener) {
+  Moves(Context context, Registry registry, FeedListener listener) {
     this.listener = listener;
     this.context = context;
     this.registry = registry;
@@ -63,9 +63,7 @@ final class Moves {
   void reassign(Replicas replicas, Serving serving) {
     NavigableSet<Name> before = new TreeSet<>(ceded);
     findCeded();
-    if (context.replica().format() > 3) {
-      holdLapsed(before);
-    }
+    holdLapsed(before);
     for (boolean gaining : new boolean[] {false, true}) {
       for (Feed feed : registry.all()) {
         if (!feed.own
@@ -76,17 +74,14 @@ final class Moves {
         }
       }
     }
-    if (context.replica().format() > 2) {
-      dropUnlisted(replicas);
-      // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
-      for (Feed feed : registry.all()) {
-        List<Listing> listings = feed.catalog.all();
-        feed.served().stream()
-            .filter(subscriber -> !subscriber.state.opening)
-            .forEach(
-                subscriber ->
-                    listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
-      }
+    dropUnlisted(replicas);
+    // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
+    for (Feed feed : registry.all()) {
+      List<Listing> listings = feed.catalog.all();
+      feed.served().stream()
+          .filter(subscriber -> !subscriber.state.opening)
+          .forEach(
+              subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
     }
     ageCeded();
     listener.suffixesMoved();
@@ -104,7 +99,7 @@ final class Moves {
 
   /** All age from the earliest loss that is not settled yet, so none looks younger than it is. */
   private void ageCeded() {
-    if (aging == ceded.isEmpty() && context.replica().format() > 3) {
+    if (aging == ceded.isEmpty()) {
       aging = !aging;
       context.editor().setConfirmedAt(ZoneInfo.CEDED_SOURCE, aging ? cededAt() : 0);
     }
@@ -165,9 +160,7 @@ final class Moves {
         continue;
       }
       ceded.remove(apex);
-      int leastFormat = zone == null ? 3 : 4;
-      Feed feed =
-          owner == null || context.replica().format() < leastFormat ? null : registry.find(owner);
+      Feed feed = owner == null ? null : registry.find(owner);
       Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
       if (feed != null && listing != null) {
         replicas.place(feed, listing);

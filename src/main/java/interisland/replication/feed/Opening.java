@@ -29,17 +29,14 @@ final class Opening {
 
   /** The messages that open the session which has just begun on our side. */
   static List<Control.Open> of(Context context, Feed feed) {
-    Opening opening = new Opening(feed, context.replica().format() > 3);
-    if (context.replica().format() > 2 && feed.state.adoptedEpoch <= feed.epoch()) {
+    Opening opening = new Opening(feed, true);
+    if (feed.state.adoptedEpoch <= feed.epoch()) {
       feed.catalog.all().stream()
           .filter(listing -> feed.declines(listing) || feed.isStopped(listing.id()))
           .forEach(listing -> opening.unwanted.add(listing.id()));
     }
     // An origin before format 3 cannot pause a zone, and takes a position past its head for a fork.
-    feed.state.narrowed =
-        !opening.unwanted.isEmpty()
-            && feed.origin.equals(feed.state.upstream)
-            && context.post().format(feed.origin) < 3;
+    feed.state.narrowed = false;
     return opening.messages();
   }
 

@@ -93,7 +93,7 @@ final class Publisher {
       own.catalog.all().forEach(listing -> replaced.add(listing.apex()));
       context.editor().snapshot().all().forEach(zone -> replaced(own, zone.apex()));
     }
-    if (context.replica().format() > 3 && context.replica().time() < own.state.beat.time()) {
+    if (context.replica().time() < own.state.beat.time()) {
       // The clock was set back, so a listed confirmation may lie in the future.
       own.catalog.all().stream()
           .filter(old -> !old.hasMoved() && old.confirmedAt() > context.replica().time())
@@ -124,12 +124,10 @@ final class Publisher {
         listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
       }
     }
-    if (context.replica().format() > 3) {
-      own.state.nextZoneId = own.state.lastZoneId + 1;
-      if (listed.size() > kept) {
-        new NumberingLog(context.store())
-            .add(own, Numberings.Batch.of(listed.subList(kept, listed.size())));
-      }
+    own.state.nextZoneId = own.state.lastZoneId + 1;
+    if (listed.size() > kept) {
+      new NumberingLog(context.store())
+          .add(own, Numberings.Batch.of(listed.subList(kept, listed.size())));
     }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
@@ -144,12 +142,7 @@ final class Publisher {
 
   private Listing listing(long id, Zone zone) {
     ZoneInfo info = zone.info();
-    return Listing.of(
-        id,
-        zone,
-        context.replica().format() > 3
-            ? info.credibleAt(context.replica().time())
-            : info.confirmedAt());
+    return Listing.of(id, zone, info.credibleAt(context.replica().time()));
   }
 
   private @Nullable Zone ownZone(Name apex) {

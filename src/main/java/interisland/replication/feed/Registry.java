@@ -106,7 +106,7 @@ final class Registry {
 
   private final SortedSet<String> unreconciled = new TreeSet<>();
 
-  Registry(Context context, Serving serving, Feeds.Listener listener) {
+  Registry(Context context, Serving serving, FeedListener listener) {
     this.serving = serving;
     this.context = context;
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
@@ -226,9 +226,7 @@ final class Registry {
       Feed feed = follow(origin);
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         if (!now.isIsland(subscriber.island)) {
-          if (feed.own || context.replica().format() > 3) {
-            serving.standIns.lost(feed, subscriber);
-          }
+          serving.standIns.lost(feed, subscriber);
           feed.dropSubscriber(subscriber.island);
         }
       }
@@ -245,7 +243,7 @@ final class Registry {
   void notePlan() {
     FeedTopology before = previous;
     previous = topology();
-    if (before != null && context.replica().format() > 3 && !before.hasSameWays(previous)) {
+    if (before != null && !before.hasSameWays(previous)) {
       all().forEach(feed -> serving.standIns.replanned(feed, before));
     }
   }
@@ -318,7 +316,7 @@ final class Registry {
     feed.want(wanted);
     if (onlyWider) {
       feed.state.widened = true;
-      if (context.replica().format() > 3 && feed.catalog.all().stream().anyMatch(feed::declines)) {
+      if (feed.catalog.all().stream().anyMatch(feed::declines)) {
         feed.endSession(); // only an opening can tell the upstream not to send it
       }
     } else {

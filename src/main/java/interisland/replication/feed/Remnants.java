@@ -25,8 +25,7 @@ record Remnants(Context context, Replicas replicas) {
   /** After the replica of a zone that is no longer listed has been removed. */
   void leave(Feed feed, Listing gone, boolean newEpoch) {
     Name apex = gone.apex();
-    if (context.replica().format() < 4
-        || context.zone(apex) != null
+    if (context.zone(apex) != null
         || !replicas.isEntitled(feed, apex)
         || (newEpoch && !hasWholeZoneAbove(feed, apex))) {
       return;

@@ -25,9 +25,9 @@ final class Replicas {
   private final Context context;
   private final Floors floors;
   private final Supplier<FeedTopology> topology;
-  private final Feeds.Listener listener;
+  private final FeedListener listener;
 
-  Replicas(Context context, Supplier<FeedTopology> topology, Feeds.Listener listener) {
+  Replicas(Context context, Supplier<FeedTopology> topology, FeedListener listener) {
     this.context = context;
     floors = new Floors(context.store());
     this.topology = topology;
@@ -41,7 +41,7 @@ final class Replicas {
   long serveStale(Feed feed) {
     List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
     long bound =
-        (context.replica().format() > 2 ? feed.catalog.all() : held)
+        (feed.catalog.all())
             .stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
     if (feed.state.unconfirmed) {
@@ -59,12 +59,10 @@ final class Replicas {
       }
       refresh(feed, listing);
     }
-    if (context.replica().format() > 3) {
-      feed.behind()
-          .filter(Zone::whole)
-          .toList()
-          .forEach(zone -> showAsHeld(feed, zone.apex(), stale));
-    }
+    feed.behind()
+        .filter(Zone::whole)
+        .toList()
+        .forEach(zone -> showAsHeld(feed, zone.apex(), stale));
     return stale;
   }
 
@@ -116,8 +114,7 @@ final class Replicas {
 
   /** Whether an origin may have a zone at this apex. */
   boolean isEntitled(Feed feed, Name apex) {
-    return feed.origin.equals(topology.get().owner(apex))
-        && !(context.replica().format() > 2 && apex.equals(Overrides.APEX));
+    return feed.origin.equals(topology.get().owner(apex)) && !(apex.equals(Overrides.APEX));
   }
 
   void place(Feed feed, Listing listing) {
@@ -142,8 +139,7 @@ final class Replicas {
   /** A restore by an earlier version listed a resolver's zone in the epoch that it then left. */
   private boolean isOfListedEpoch(Feed feed, Listing listing, Zone zone) {
     long epoch = zone.head().epoch();
-    return epoch == listing.shape().epoch()
-        || (context.replica().format() > 3 && !listing.shape().whole() && epoch == feed.epoch());
+    return epoch == listing.shape().epoch() || (!listing.shape().whole() && epoch == feed.epoch());
   }
 
   private boolean mustShrink(Feed feed, Listing listing) {
@@ -159,8 +155,7 @@ final class Replicas {
 
   /** Whether a whole replica is followed and shown, so that its names can stay as it shrinks. */
   private boolean keepsNames(Feed feed, Listing listing) {
-    return context.replica().format() > 3
-        && feed.holdings.get(listing.id()) != null
+    return feed.holdings.get(listing.id()) != null
         && !feed.state.forked.contains(listing.id())
         && !requireNonNull(context.zone(listing.apex())).info().withheld();
   }
@@ -168,8 +163,7 @@ final class Replicas {
   /** Whether a whole replica may have changes that its origin lacks, and must stay as it is. */
   private boolean awaitsAdoption(Feed feed, long id) {
     Feed.State state = feed.state;
-    return context.replica().format() > 3
-        && feed.held(id) != null
+    return feed.held(id) != null
         && (state.offeredEpoch > feed.epoch()
             || (state.forked.contains(id) && !state.refills.contains(id)));
   }
@@ -178,7 +172,7 @@ final class Replicas {
   private void shrink(Feed feed, Listing listing) {
     Name apex = listing.apex();
     boolean followed = feed.holdings.get(listing.id()) != null;
-    boolean adopted = context.replica().format() > 3 && feed.state.forked.contains(listing.id());
+    boolean adopted = feed.state.forked.contains(listing.id());
     boolean keeps = keepsNames(feed, listing);
     letGo(feed, listing);
     Zone whole = requireNonNull(context.zone(apex));
@@ -211,7 +205,7 @@ final class Replicas {
    */
   boolean findsFork(Feed feed, Name apex, Head copied) {
     Zone zone = context.zone(apex);
-    if (context.replica().format() < 4 || !feed.takes(apex) || zone == null || zone.whole()) {
+    if (!feed.takes(apex) || zone == null || zone.whole()) {
       return false;
     }
     Head held = zone.head();
@@ -231,8 +225,7 @@ final class Replicas {
   /** Whether a copy must wait, as the names that it would replace may be of another history. */
   boolean awaitsComparison(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
-    return context.replica().format() > 3
-        && zone != null
+    return zone != null
         && !zone.whole()
         && zone.size() > 0
         && listener.isSuspect(feed.origin, apex);
@@ -357,11 +350,7 @@ final class Replicas {
     }
     // Names that are shown after a restore came from the origin since, so the floor is enough.
     boolean confirmed =
-        context.replica().format() > 3
-            && feed.state.unconfirmed
-            && sameHistory
-            && !old.info().withheld()
-            && old.size() > 0;
+        feed.state.unconfirmed && sameHistory && !old.info().withheld() && old.size() > 0;
     ZoneInfo info =
         new ZoneInfo(
             feed.origin,

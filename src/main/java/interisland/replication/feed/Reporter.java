@@ -82,7 +82,7 @@ final class Reporter {
         state.parkedBytes > 0
             && context.since(state.reportedAt)
                 >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
-    return due && context.post().room(upstream, Transport.Channel.CONTROL) > 0;
+    return due && context.transport().room(upstream, Transport.Channel.CONTROL) > 0;
   }
 
   /** Acknowledgements only free history, so while messages keep coming they are few. */
@@ -175,7 +175,7 @@ final class Reporter {
     state.unreported.clear();
     // The upstream keeps history for those who were behind us, until it is told that they have
     // left.
-    if (!feed.subscribers.isEmpty() || (context.replica().format() > 2 && state.session > 1)) {
+    if (!feed.subscribers.isEmpty() || (state.session > 1)) {
       state.unreported.addAll(feed.holdings.keys());
     }
   }
@@ -191,14 +191,8 @@ final class Reporter {
       Zone zone = feed.held(id);
       if (zone != null) {
         SortedMap<String, Long> confirmed = serving.confirmed(feed, id);
-        if (context.replica().format() > 2 && context.post().format(upstream) < 3) {
-          confirmed.keySet().removeIf(key -> key.endsWith(Cursor.UNCONFIRMED));
-        }
-        if (context.replica().format() > 3 && context.post().format(upstream) < 4) {
-          confirmed.keySet().removeIf(key -> Cursor.isKeptCopy(key, confirmed));
-        }
         Copies.Kept kept = feed.copies.kept(id);
-        if (kept != null && context.post().format(upstream) > 3) {
+        if (kept != null) {
           // A new subscriber may start from it, and need the origin's history if we are then lost.
           confirmed.put(context.island() + Cursor.UNCONFIRMED, kept.head().sequence());
         }

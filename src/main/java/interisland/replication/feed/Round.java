@@ -13,12 +13,12 @@ import java.util.stream.Collectors;
  * others until the backlog ended. The state loop owns it.
  */
 final class Round {
-  private final Transport post;
+  private final Transport transport;
   private final List<FeedSubscriber> waiting;
   private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
 
-  Round(Transport post, List<FeedSubscriber> waiting) {
-    this.post = post;
+  Round(Transport transport, List<FeedSubscriber> waiting) {
+    this.transport = transport;
     this.waiting = waiting;
   }
 
@@ -26,20 +26,21 @@ final class Round {
     return hasOwnRoom(subscriber, lane)
         || (waiting.size() > 1
             && !subscriber.pipeline.isOverfull()
-            && post.way(subscriber.island, lane.channel)
+            && transport
+                .way(subscriber.island, lane.channel)
                 .filter(way -> waysWithRoom.computeIfAbsent(lane, this::findWays).contains(way))
                 .isPresent());
   }
 
   private boolean hasOwnRoom(FeedSubscriber subscriber, SessionStream lane) {
     return !subscriber.pipeline.isFull()
-        && post.room(subscriber.island, lane.channel) > subscriber.pipeline.bytes();
+        && transport.room(subscriber.island, lane.channel) > subscriber.pipeline.bytes();
   }
 
   private Set<String> findWays(SessionStream lane) {
     return waiting.stream()
         .filter(subscriber -> hasOwnRoom(subscriber, lane))
-        .flatMap(subscriber -> post.way(subscriber.island, lane.channel).stream())
+        .flatMap(subscriber -> transport.way(subscriber.island, lane.channel).stream())
         .collect(Collectors.toSet());
   }
 }

@@ -50,7 +50,7 @@ final class Serving {
       Cursor old = subscriber.cursors.get(position.id());
       SortedMap<String, Long> confirmed =
           new TreeMap<>(old != null && old.awaitsPosition() ? old.confirmed() : Map.of());
-      boolean declined = sequence == Catalog.MAX_NUMBER && context.replica().format() > 2;
+      boolean declined = sequence == Catalog.MAX_NUMBER;
       if (declined) {
         confirmed.remove(island);
       } else {
@@ -72,9 +72,7 @@ final class Serving {
       for (long id : subscriber.cursors.keys()) {
         if (requireNonNull(subscriber.cursors.get(id)).awaitsPosition()) {
           subscriber.cursors.remove(id);
-          if (context.replica().format() > 3) {
-            feed.touched.add(id);
-          }
+          feed.touched.add(id);
         }
       }
       choose(feed, subscriber, open.patterns());
@@ -84,20 +82,19 @@ final class Serving {
   }
 
   private Cursor.Spot spot(Feed feed, FeedSubscriber subscriber, Control.Position position) {
-    boolean knowsModes = context.replica().format() > 2;
-    if (knowsModes && position.mode() == Control.Mode.APART) {
+    if (position.mode() == Control.Mode.APART) {
       subscriber.state.apart.add(position.id());
     }
     return position.mode() == Control.Mode.REFILL
         ? refill(feed, position)
-        : knowsModes && position.mode() == Control.Mode.PAUSE
+        : position.mode() == Control.Mode.PAUSE
             ? Cursor.Spot.PAUSED
             : Cursor.Spot.at(position.sequence());
   }
 
   /** A kept copy would be followed by the very transactions that a refill may be meant to pass. */
   private Cursor.Spot refill(Feed feed, Control.Position position) {
-    Zone zone = feed.own && context.replica().format() > 1 ? feed.held(position.id()) : null;
+    Zone zone = feed.own ? feed.held(position.id()) : null;
     long head = zone == null ? 0 : zone.head().sequence();
     return Cursor.Spot.awaitingCopy(Math.max(position.sequence(), head));
   }
@@ -140,18 +137,14 @@ final class Serving {
    */
   private SortedMap<Long, Cursor> needs(@Nullable FeedSubscriber before, long epoch) {
     SortedMap<Long, Cursor> needs = new TreeMap<>();
-    int format = context.replica().format();
-    if (before != null && before.state.epoch == epoch && format > 2) {
+    if (before != null && before.state.epoch == epoch) {
       before
           .cursors
           .rows()
           .forEach(
               (id, cursor) -> {
                 SortedMap<String, Long> confirmed = new TreeMap<>(cursor.confirmed());
-                if (format < 4) {
-                  confirmed.remove(before.island);
-                }
-                if (format < 4 ? !confirmed.isEmpty() : cursor.holdsHistory()) {
+                if (cursor.holdsHistory()) {
                   needs.put(
                       id,
                       new Cursor(
@@ -172,12 +165,10 @@ final class Serving {
       Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
       if (feed.own) {
         Inspector.raiseRolledBack(context, subscriber.island);
-        if (context.replica().format() > 3) {
-          feed.state.outrunBy.add(subscriber.island);
-        }
+        feed.state.outrunBy.add(subscriber.island);
       }
       context.send(subscriber.island, control);
-      if (news && context.post().format(subscriber.island) > 3) {
+      if (news) {
         // Our list may lack these zones, and could overtake this news. So it waits for a new
         // session.
         subscriber.state.suspended = true;
@@ -189,7 +180,7 @@ final class Serving {
   }
 
   private boolean isFork(Feed feed, Control.Position position) {
-    if (feed.own && position.id() > feed.state.lastZoneId && context.replica().format() > 3) {
+    if (feed.own && position.id() > feed.state.lastZoneId) {
       return true; // we have forgotten the whole zone
     }
     Zone zone = feed.held(position.id());
@@ -221,9 +212,8 @@ final class Serving {
     if (listing.shape().whole()
         && subscriber.wants(listing.apex())
         && subscriber.cursors.get(id) == null
-        && (context.replica().format() < 3
-            || (!subscriber.isStandIn()
-                && feed.origin.equals(topology.get().owner(listing.apex()))))) {
+        && ((!subscriber.isStandIn()
+            && feed.origin.equals(topology.get().owner(listing.apex()))))) {
       Zone zone = feed.held(id);
       long needsAfter = zone == null ? 0 : zone.head().sequence();
       subscriber.cursors.put(
@@ -284,7 +274,9 @@ final class Serving {
         heads.put(each.island, head.encode());
         each.state.messagesSent[send.lane().index]++;
       }
-      context.post().send(heads, send.lane().channel, body, topology.get().lightMs(feed.origin));
+      context
+          .transport()
+          .send(heads, send.lane().channel, body, topology.get().lightMs(feed.origin));
     }
     subscribers.forEach(subscriber -> advance(feed, subscriber, send));
   }
@@ -346,8 +338,7 @@ final class Serving {
     if (zone == null) {
       return;
     }
-    boolean forgets = context.replica().format() < 4;
-    if (served.stream().anyMatch(each -> each.state.opening && (forgets || each.state.placeless))) {
+    if (served.stream().anyMatch(each -> each.state.opening && (each.state.placeless))) {
       // Its place is forgotten until its positions have come, so no history may go.
       served.forEach(subscriber -> subscriber.due.add(id));
       return;
@@ -421,9 +412,7 @@ final class Serving {
         cursor
             .confirmed()
             .forEach((island, sequence) -> confirmed.merge(island, sequence, Math::max));
-        if (context.replica().format() > 2
-            && cursor.confirmed().isEmpty()
-            && cursor.holdsHistory()) {
+        if (cursor.confirmed().isEmpty() && cursor.holdsHistory()) {
           confirmed.put(subscriber.island + Cursor.UNCONFIRMED, cursor.keptFrom());
         }
       }

@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import interisland.base.codec.MalformedException;
 import interisland.dtn.stream.Transport;
 import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
@@ -25,7 +24,7 @@ final class Sessions implements Transport.Reader {
   private final Inbox inbox;
   private final Handover handover;
   private final Hiding hiding;
-  private final Feeds.Listener listener;
+  private final FeedListener listener;
 
   Sessions(
       Context context,
@@ -35,7 +34,7 @@ final class Sessions implements Transport.Reader {
       Inbox inbox,
       Handover handover,
       Hiding hiding,
-      Feeds.Listener listener) {
+      FeedListener listener) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
@@ -83,9 +82,6 @@ final class Sessions implements Transport.Reader {
 
   private void read(String from, SessionStream lane, byte[] message) {
     FeedEnvelope envelope = FeedEnvelope.decode(message);
-    if (envelope.trail() != null && context.replica().format() < 4) {
-      throw new MalformedException("a feed message is in a later format");
-    }
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed == null) {
       return;
@@ -101,9 +97,6 @@ final class Sessions implements Transport.Reader {
   @Override
   public void read(String from, byte[] message) {
     Control control = Control.decode(message);
-    if (control.body().format() > context.replica().format()) {
-      throw new MalformedException("a feed control message of an unknown kind");
-    }
     String origin = control.origin();
     if (!registry.get().topology().isIsland(origin)) {
       return;
@@ -146,10 +139,7 @@ final class Sessions implements Transport.Reader {
                   sendUnknown(from, origin, control.session());
                 }
               });
-      case Control.Close close
-          when close.keepHistory()
-              && StandIns.isNotice(control.session())
-              && context.replica().format() > 3 ->
+      case Control.Close close when close.keepHistory() && StandIns.isNotice(control.session()) ->
           stoodIn(from, origin, control.session());
       case Control.Close close -> close(from, control, close.keepHistory());
       case Control.Ask _ -> withSubscriber(from, control, handover::asked);
@@ -200,7 +190,7 @@ final class Sessions implements Transport.Reader {
       }
       case Control.Compare _, Control.Diverged _ -> {}
     }
-    if (!control.evidence().isEmpty() && context.replica().format() > 3) {
+    if (!control.evidence().isEmpty()) {
       Feed feed = registry.get().find(origin);
       if (feed != null) {
         new Witness(context).weigh(replicas, feed, from, control);
@@ -224,9 +214,7 @@ final class Sessions implements Transport.Reader {
         if (subscriber.isStandIn() || subscriber.state.notice != 0) {
           serving.standIns.announce(feed, subscriber);
         }
-        if (context.replica().format() > 2) {
-          registry.get().changed(feed.origin);
-        }
+        registry.get().changed(feed.origin);
       }
     }
   }
@@ -241,10 +229,8 @@ final class Sessions implements Transport.Reader {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Endings(context.replica(), context.ledger()).holdBackAll();
-      if (context.replica().format() > 3) {
-        settings.restoredAt = context.replica().time();
-        registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
-      }
+      settings.restoredAt = context.replica().time();
+      registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();
     }
   }
@@ -291,7 +277,7 @@ final class Sessions implements Transport.Reader {
       if (zone != null && feed.state.forked.add(id)) {
         replicas.stopClock(feed, zone.apex());
         found.add(id);
-      } else if (zone == null && context.replica().format() > 3) {
+      } else if (zone == null) {
         feed.endSession(); // a copy of the upstream's side may be on its way
       }
     }

@@ -31,9 +31,6 @@ final class ShortLeaps {
   private ShortLeaps() {}
 
   static void tell(Context context, String origin, long epoch) {
-    if (context.post().format(origin) < 4) {
-      return;
-    }
     List<Zone> held =
         context.editor().snapshot().all().stream()
             .filter(zone -> zone.info().origin().equals(origin) && zone.soa() != null)

@@ -40,7 +40,7 @@ final class StandIns {
    */
   void lost(Feed feed, FeedSubscriber hub) {
     SortedSet<String> behind = new TreeSet<>();
-    if (context.replica().format() > 3 && !hub.isStandIn()) {
+    if (!hub.isStandIn()) {
       behind.addAll(hub.state.formerlyBehind);
       behind.addAll(topology.get().behind(feed.origin, hub.island));
       behind.removeIf(island -> !mayClose(island));
@@ -86,8 +86,7 @@ final class StandIns {
    */
   void reported(Feed feed, long id, Set<String> keys) {
     for (String key : keys) {
-      FeedSubscriber behind =
-          feed.subscribers.get(context.replica().format() > 3 ? key : Cursor.island(key));
+      FeedSubscriber behind = feed.subscribers.get(key);
       if (behind != null && behind.isStandIn()) {
         behind.cursors.remove(id);
       }
@@ -107,7 +106,7 @@ final class StandIns {
   }
 
   private void sendNotice(Feed feed, FeedSubscriber subscriber) {
-    subscriber.state.noticeInDoubt = context.post().format(subscriber.island) == 1;
+    subscriber.state.noticeInDoubt = false;
     context.send(
         subscriber.island,
         new Control(feed.origin, subscriber.state.notice, new Control.Close(true)));
@@ -124,9 +123,7 @@ final class StandIns {
         subscriber.state.guessed.forEach(subscriber.cursors::remove);
         feed.touched.addAll(subscriber.state.guessed);
         subscriber.state.guessed.clear();
-      } else if (subscriber.state.notice != 0
-          && subscriber.state.noticeInDoubt
-          && context.post().format(subscriber.island) > 3) {
+      } else if (subscriber.state.notice != 0 && subscriber.state.noticeInDoubt) {
         sendNotice(feed, subscriber);
       }
     }
@@ -138,8 +135,7 @@ final class StandIns {
       long id,
       SortedMap<String, Long> needs,
       Predicate<FeedSubscriber> needsNotice) {
-    int format = context.replica().format();
-    if (format < 3 || hub.state.epoch != feed.epoch()) {
+    if (hub.state.epoch != feed.epoch()) {
       return;
     }
     // The origin stands in for those that would never end their stand-in at a hub.
@@ -159,17 +155,13 @@ final class StandIns {
           }
           Cursor old = standIn.cursors.get(id);
           boolean needsMore =
-              format < 4
-                  ? standIn.isStandIn()
-                  : standIn.state.suspended
-                      && standIn.state.epoch == feed.epoch()
-                      && (old == null || (standIn.isStandIn() && sequence < old.needsAfter()));
+              standIn.state.suspended
+                  && standIn.state.epoch == feed.epoch()
+                  && (old == null || (standIn.isStandIn() && sequence < old.needsAfter()));
           if (needsMore) {
             SortedMap<String, Long> confirmed = new TreeMap<>(Map.of(key, sequence));
             standIn.cursors.put(id, new Cursor(Cursor.Spot.PAUSED, 0, sequence, confirmed, false));
-            if (format > 3) {
-              feed.touched.add(id);
-            }
+            feed.touched.add(id);
           }
           if (requireNonNull(hub.cursors.get(id)).confirmed().containsKey(key)) {
             standIn.state.guessed.remove(id);
@@ -181,8 +173,7 @@ final class StandIns {
 
   /** An island that has never written to us counts as format 1, and may be of any. */
   private boolean mayClose(String island) {
-    int format = context.post().format(island);
-    return context.replica().format() > 3 && (format == 1 || format > 3);
+    return true;
   }
 
   private FeedSubscriber create(Feed feed, FeedSubscriber hub, String island) {

@@ -62,11 +62,11 @@ final class Successions {
 
   private final Context context;
   private final Registry registry;
-  private final Feeds.Listener listener;
+  private final FeedListener listener;
 
   private long nextLookNanos;
 
-  Successions(Context context, Registry registry, Feeds.Listener listener) {
+  Successions(Context context, Registry registry, FeedListener listener) {
     this.context = context;
     this.registry = registry;
     this.listener = listener;
@@ -79,7 +79,7 @@ final class Successions {
 
   /** Notes who has lost what, while their replicas are still here. */
   void suffixesMoved(List<Claim> before) {
-    if (context.replica().format() < 4 || before.isEmpty()) {
+    if (before.isEmpty()) {
       return;
     }
     Map<Name, String> owners = new HashMap<>();
@@ -109,7 +109,7 @@ final class Successions {
   /** Whether a review would change anything. It is for the leader, and looks only now and then. */
   boolean isReviewDue() {
     long nanos = context.replica().loop().nanos();
-    if (context.replica().format() < 4 || nanos - nextLookNanos < 0) {
+    if (nanos - nextLookNanos < 0) {
       return false;
     }
     long listings = registry.feeds.values().stream().mapToLong(feed -> feed.catalog.size()).sum();
@@ -187,8 +187,7 @@ final class Successions {
     Claim claim = awaitedAt(apex);
     boolean awaited = claim != null && claim.suffix().equals(apex);
     Listing listing = listing(context.island(), apex);
-    return context.replica().format() > 3
-        && !registry.isHidden(apex)
+    return !registry.isHidden(apex)
         && (!owner(apex).equals(context.island())
             || (awaited && listing != null && listing.hasMoved()));
   }
@@ -410,12 +409,9 @@ final class Successions {
 
   /** A suffix within another of the same island bars no zone above, once its zones are known. */
   private boolean isInner(Claim claim) {
-    return context.replica().format() > 3
-        && claim.listed()
+    return claim.listed()
         && !claim.suffix().isRoot()
         && owner(claim.suffix().parent()).equals(claim.island())
-        // An older origin stops at the suffix, so no request would bring the zone above.
-        && !context.post().isKnownToBeBelow(claim.island(), 4)
         && hasOuter(claim.suffix());
   }
 

@@ -56,8 +56,7 @@ record Vetting(Context context, Registry registry) {
    * federation, in which its names belonged to the island with the suffix above.
    */
   void founded() {
-    if (context.replica().format() < 4
-        || context.directory().termsStatedAt(context.island()) == 0) {
+    if (context.directory().termsStatedAt(context.island()) == 0) {
       return;
     }
     Collection<Name> suffixes = registry.topology().suffixes().keySet();
@@ -208,8 +207,7 @@ record Vetting(Context context, Registry registry) {
 
   /** Format 1 stands for one that is not known yet. */
   private boolean canAnswer(String island) {
-    int format = context.post().format(island);
-    return registry.topology().isIsland(island) && (format == 1 || format > 3);
+    return registry.topology().isIsland(island);
   }
 
   private Doubt pursued(Doubt doubt) {
@@ -218,8 +216,7 @@ record Vetting(Context context, Registry registry) {
     }
     long heardAt = context.editor().snapshot().confirmedAt(doubt.island);
     long askedAt = doubt.askedAt;
-    if (context.post().format(doubt.island) > 3
-        && (askedAt == NEVER || heardAt > askedAt + ASK_AGAIN_MS)) {
+    if ((askedAt == NEVER || heardAt > askedAt + ASK_AGAIN_MS)) {
       askedAt = Math.max(heardAt, context.replica().time());
       Control.Body question =
           new Control.Gained(List.of(new ZonePattern(doubt.suffix)), doubt.since);

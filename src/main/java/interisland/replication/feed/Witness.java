@@ -16,9 +16,7 @@ record Witness(Context context) {
    * asked about the partial replicas too.
    */
   void send(Feed feed, String upstream, Control.Body body) {
-    if (context.replica().format() < 4
-        || !feed.listed()
-        || feed.state.adoptedEpoch > feed.epoch()) {
+    if (!feed.listed() || feed.state.adoptedEpoch > feed.epoch()) {
       context.send(upstream, new Control(feed.origin, feed.state.session, body));
       return;
     }
@@ -47,9 +45,7 @@ record Witness(Context context) {
   }
 
   private void ask(Feed feed, String island, long session, Evidence heads) {
-    if (context.post().format(island) > 3) {
-      context.send(island, new Control(feed.origin, session, new Control.Compare(), heads));
-    }
+    context.send(island, new Control(feed.origin, session, new Control.Compare(), heads));
   }
 
   /** Null unless the zone is a partial replica with names, and is wanted whole. */

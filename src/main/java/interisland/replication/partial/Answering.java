@@ -1,9 +1,8 @@
 package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
-import interisland.base.codec.MalformedException;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
 import java.util.HashMap;
 import java.util.List;
@@ -14,19 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The origin's side: other islands' requests, and the replies. The state loop owns it. */
 final class Answering {
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final Subscriptions subscriptions;
   private final Consumer<ShownSerial> passing;
   private final Map<String, List<LeaderTask>> chores = new HashMap<>();
 
   Answering(
-      Replica replica, Transport post, Subscriptions subscriptions, Consumer<ShownSerial> passing) {
+      StateContext replica,
+      Transport transport,
+      Subscriptions subscriptions,
+      Consumer<ShownSerial> passing) {
     this.passing = passing;
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
     this.subscriptions = subscriptions;
-    post.listen(Transport.Channel.REQUEST, new Requests());
+    transport.listen(Transport.Channel.REQUEST, new Requests());
   }
 
   void lead() {
@@ -35,27 +37,23 @@ final class Answering {
     }
   }
 
-  void answer(String island, Partials.Resolver resolver, Consumer<ReplyWriter> writing) {
+  void answer(String island, NameResolver resolver, Consumer<ReplyWriter> writing) {
     NameSubscriber subscriber = subscriptions.subscriber(island);
     if (!subscriber.isLeaving()) {
-      writing.accept(new ReplyWriter(replica, post, subscriptions, subscriber, resolver));
+      writing.accept(new ReplyWriter(replica, transport, subscriptions, subscriber, resolver));
     }
   }
 
   void read(String from, byte[] bytes) {
-    if (replica.format() > 2 && new ByteReader(bytes).u8() == Receipt.TAG) {
+    if (new ByteReader(bytes).u8() == Receipt.TAG) {
       subscriptions.subscriber(from).written.received(Receipt.read(bytes));
       return;
     }
-    if (replica.format() > 3 && new ByteReader(bytes).u8() == ShownSerial.TAG) {
+    if (new ByteReader(bytes).u8() == ShownSerial.TAG) {
       passing.accept(ShownSerial.read(bytes));
       return;
     }
     NameRequest.StreamMessage message = NameRequest.readMessage(bytes);
-    if (replica.format() < 3
-        && message.requests().stream().anyMatch(each -> each.comparison() != null)) {
-      throw new MalformedException("a request has an unknown turn");
-    }
     NameSubscriber subscriber = subscriptions.subscriber(from);
     message.requests().forEach(subscriber.asked::add);
     if (message.time() > subscriber.written.heard) {
@@ -65,30 +63,25 @@ final class Answering {
   }
 
   void beginSweep(PartialCommand.BeginSweep command) {
-    boolean readsDigests = post.format(command.island()) > 1;
     Sweep.begin(
-        replica,
-        subscriptions,
-        subscriptions.subscriber(command.island()),
-        command.apex(),
-        readsDigests);
+        replica, subscriptions, subscriptions.subscriber(command.island()), command.apex(), true);
   }
 
   void sweepOn(PartialCommand.SweepOn command) {
     NameSubscriber subscriber = subscriptions.subscriber(command.island());
     Sweep sweep = subscriber.sweep();
     if (sweep != null) {
-      sweep.apply(command, replica, post, subscriptions, subscriber);
+      sweep.apply(command, replica, transport, subscriptions, subscriber);
     }
   }
 
   private List<LeaderTask> choresFor(String island) {
-    LinkShare share = new LinkShare(replica, post);
-    ReplyPace pace = new ReplyPace(replica, post, share);
+    LinkShare share = new LinkShare(replica, transport);
+    ReplyPace pace = new ReplyPace(replica, transport, share);
     return List.of(
         chore(island, pace::next),
         chore(island, pace::nextInBulk),
-        chore(island, new SweepPace(replica, post, share, subscriptions)::next));
+        chore(island, new SweepPace(replica, transport, share, subscriptions)::next));
   }
 
   private LeaderTask chore(String island, Function<NameSubscriber, @Nullable PartialCommand> next) {

@@ -4,7 +4,7 @@ import interisland.base.health.Stalls;
 import interisland.base.store.Page;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.zone.Verdict;
@@ -29,9 +29,9 @@ final class Asking {
 
   private static final String REPAIRING = "replica-repairing";
 
-  private final Replica replica;
+  private final StateContext replica;
 
-  private final Transport post;
+  private final Transport transport;
   private final Holdings holdings;
   final Expiry expiry;
 
@@ -49,13 +49,13 @@ final class Asking {
   private volatile long requestsSent;
 
   Asking(
-      Replica replica,
-      Transport post,
+      StateContext replica,
+      Transport transport,
       ZoneLists lists,
       Holdings holdings,
-      Partials.Listener listener) {
+      PartialListener listener) {
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
     this.holdings = holdings;
     expiry = new Expiry(replica, holdings, this::origin);
 
@@ -63,13 +63,13 @@ final class Asking {
     repairs = new Repairs(replica);
     isIsland = lists::isIsland;
     leftovers = new Leftovers(replica, lists, holdings, drafts, repairs, listener);
-    recovery = new Recovery(replica, post, lists, drafts, leftovers, listener);
+    recovery = new Recovery(replica, transport, lists, drafts, leftovers, listener);
     reader =
         new ReplyReader(
-            replica, post, lists, holdings, expiry, drafts, recovery, leftovers, listener);
-    again = new AskingAgain(replica, post);
+            replica, transport, lists, holdings, expiry, drafts, recovery, leftovers, listener);
+    again = new AskingAgain(replica, transport);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
-    post.listen(Transport.Channel.REPLY, new Replies());
+    transport.listen(Transport.Channel.REPLY, new Replies());
   }
 
   void reload() {
@@ -120,14 +120,6 @@ final class Asking {
     origins.values().forEach(again::upgraded);
   }
 
-  /** Format 3 left rows behind when a zone moved, and some names outstanding. */
-  void enterFormat4() {
-    origins.values().forEach(EarlyReplies::sortByZone);
-    origins.values().forEach(again::noteUnanswered);
-    origins.values().forEach(leftovers::clearEarlier);
-    leftovers.clearEarlier();
-  }
-
   void suffixesMoved() {
     origins.values().forEach(leftovers::endLost);
   }
@@ -154,7 +146,7 @@ final class Asking {
             origin.backlog.answered(),
             now,
             replica.loop().nanos(),
-            time -> post.roundTrip(island, time),
+            time -> transport.roundTrip(island, time),
             "names that were asked of it have gone unanswered for three planned round trips. Look at the link, and at that island's alarms");
       }
       List<Name> wrong = repairs.wrong(origin);
@@ -186,9 +178,7 @@ final class Asking {
   }
 
   void serveStale(String island, long time) {
-    if (replica.format() > 2) {
-      recovery.serveStale(island, time);
-    }
+    recovery.serveStale(island, time);
   }
 
   void refill(Name apex) {
@@ -223,15 +213,14 @@ final class Asking {
 
   void ask(String island, int maxBytes, boolean bulk) {
     Origin origin = origin(island);
-    int format = post.format(island);
-    if (again.holdsUpRequests(origin) || !origin.unsent.hasNext(bulk, format)) {
+    if (again.holdsUpRequests(origin) || !origin.unsent.hasNext(bulk)) {
       return;
     }
     Transport.Channel channel = bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST;
     if (fillsMessage(origin)) {
       replica.makeView();
     }
-    post.send(island, channel, origin.writeMessage(maxBytes, format, expiry));
+    transport.send(island, channel, origin.writeMessage(maxBytes, expiry));
     requestsSent = Origin.requestsSent(replica.store());
   }
 
@@ -258,11 +247,11 @@ final class Asking {
       return new PartialCommand.AskAgain(island);
     }
     long now = replica.loop().nanos();
-    boolean bulk = origin.unsent.hasNext(true, post.format(island));
+    boolean bulk = origin.unsent.hasNext(true);
     boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
     boolean due = fillsMessage(origin) || (rested && !origin.unsent.isEmpty());
     long room =
-        due ? post.room(island, bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST) : 0;
+        due ? transport.room(island, bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST) : 0;
     if (room <= 0) {
       return null;
     }

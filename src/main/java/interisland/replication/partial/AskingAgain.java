@@ -3,14 +3,13 @@ package interisland.replication.partial;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.Origin.Wanted;
 import interisland.zone.Head;
 import interisland.zone.Zone;
-import interisland.zone.lookup.Delegations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,27 +40,16 @@ final class AskingAgain {
     }
   }
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
 
-  AskingAgain(Replica replica, Transport post) {
+  AskingAgain(StateContext replica, Transport transport) {
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
   }
 
   void upgraded(Origin origin) {
     replica.store().put(PartialTable.UPGRADED.key(origin.island).toBytes(), Cbor.encode(0L));
-  }
-
-  /** Before format 4, an origin whose root zone is whole never ended a delegated name's wait. */
-  void noteUnanswered(Origin origin) {
-    Zone root = replica.zones().snapshot().get(Name.ROOT);
-    if (root != null
-        && root.info().origin().equals(origin.island)
-        && root.soa() != null
-        && !Delegations.isResolvers(root)) {
-      replica.store().put(PartialTable.UNANSWERED.key(origin.island).toBytes(), new byte[0]);
-    }
   }
 
   /**
@@ -70,11 +58,9 @@ final class AskingAgain {
    */
   void toldAll(Origin origin, long time) {
     byte[] unanswered = PartialTable.UNANSWERED.key(origin.island).toBytes();
-    if (post.format(origin.island) > 3 && replica.store().get(unanswered) != null) {
+    if (replica.store().get(unanswered) != null) {
       replica.store().delete(unanswered);
       begin(origin, Scope.OUTSTANDING);
-    } else if (replica.format() > 3 && post.format(origin.island) < 4) {
-      noteUnanswered(origin);
     }
     byte[] key = PartialTable.UPGRADED.key(origin.island).toBytes();
     byte[] row = replica.store().get(key);
@@ -106,9 +92,7 @@ final class AskingAgain {
 
   private void begin(Origin origin, Scope scope, byte[] prefix, long sentBy) {
     Review review = new Review(scope, prefix, prefix, sentBy);
-    if (replica.format() == 1) {
-      Page.walk(replica.store(), prefix, row -> ask(origin, review, row));
-    } else if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
+    if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
       origin.reviews.add(Cbor.encode(review));
     }
   }
@@ -123,7 +107,7 @@ final class AskingAgain {
     return holdsUpRequests(origin)
         || (!origin.reviews.isEmpty()
             && origin.unsent.size() < NAMES_AT_ONCE
-            && post.room(origin.island, Transport.Channel.REQUEST) > 0);
+            && transport.room(origin.island, Transport.Channel.REQUEST) > 0);
   }
 
   void step(Origin origin) {
@@ -132,7 +116,7 @@ final class AskingAgain {
     }
     Review review = first(origin);
     byte[] next = null;
-    if (review.scope != Scope.UNCHECKED || post.format(origin.island) == 1) {
+    if (review.scope != Scope.UNCHECKED) {
       Page page =
           Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
       page.rows().forEach(row -> ask(origin, review, row));

@@ -3,7 +3,7 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.origin.zones.Endings;
 import interisland.zone.Head;
@@ -58,7 +58,7 @@ record Comparison(long epoch, long sequence, long check, boolean afresh) {
   }
 
   /** Whether this island showed the zone in its present epoch, and has no trace of it left. */
-  boolean isForgotten(Name apex, Replica replica, Ledger ledger) {
+  boolean isForgotten(Name apex, StateContext replica, Ledger ledger) {
     return epoch == replica.epoch()
         && replica.zones().snapshot().get(apex) == null
         && new Endings(replica, ledger).firstSequence(apex) == 0;

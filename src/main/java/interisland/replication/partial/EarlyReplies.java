@@ -3,10 +3,8 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.replication.partial.PartialCommand.HeldName;
-import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.replication.partial.ReplySection.Seal;
 import interisland.zone.Head;
@@ -17,7 +15,7 @@ import java.util.List;
  * Takes replies for a zone that is held whole. Its names need no subscription, so a reply only
  * confirms, and counts once the whole replica has reached it. It is for the state loop.
  */
-record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listener) {
+record EarlyReplies(StateContext replica, Holdings holdings, PartialListener listener) {
   private static final int AT_ONCE = 500;
 
   /** After this, a reply that a whole replica never caught up with is asked for again. */
@@ -28,9 +26,6 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
   void passOver(Origin origin, ReplySection section, Seal seal) {
     for (Item item : section.items()) {
       // From format 4 the name stays listed, for when its zone is partial again.
-      if (replica.format() < 4) {
-        holdings.remove(new HeldName(section.apex(), item.name()));
-      }
       if (item.verdict() != null) {
         origin.forget(section.apex(), item.name());
       }
@@ -42,10 +37,8 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
 
   /** Notes a whole zone's seal, since the late replies that follow it name no version. */
   void sealed(Origin origin, Name apex, Seal seal) {
-    if (replica.format() > 3) {
-      byte[] version = new ByteWriter().varint(seal.epoch()).varint(seal.sequence()).toBytes();
-      replica.store().put(origin.lastSealKey(apex), version);
-    }
+    byte[] version = new ByteWriter().varint(seal.epoch()).varint(seal.sequence()).toBytes();
+    replica.store().put(origin.lastSealKey(apex), version);
   }
 
   /**
@@ -65,18 +58,8 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
     Early early = new Early(apex, epoch, sequence, name, replica.elapsed());
     if (!isAhead(origin, early)) {
       settle(origin, early);
-    } else if (replica.format() > 3) {
-      origin.earlyByZone.add(apex, Cbor.encode(early));
     } else {
-      origin.early.add(Cbor.encode(early));
-    }
-  }
-
-  /** On entering format 4. Until then, all of an origin's zones share one queue. */
-  static void sortByZone(Origin origin) {
-    while (!origin.early.isEmpty()) {
-      byte[] early = origin.early.take();
-      origin.earlyByZone.add(Cbor.decode(early, Early.class).apex, early);
+      origin.earlyByZone.add(apex, Cbor.encode(early));
     }
   }
 
@@ -117,7 +100,7 @@ record EarlyReplies(Replica replica, Holdings holdings, Partials.Listener listen
   /** The zone is gone or has another origin, so the reply confirms nothing that is shown. */
   private boolean hasLeft(Origin origin, Early early) {
     Zone zone = replica.zones().snapshot().get(early.apex);
-    return replica.format() > 2 && (zone == null || !zone.info().origin().equals(origin.island));
+    return (zone == null || !zone.info().origin().equals(origin.island));
   }
 
   private boolean isAhead(Origin origin, Early early) {

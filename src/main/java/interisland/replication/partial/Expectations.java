@@ -1,6 +1,6 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
 import interisland.zone.Claim;
 import interisland.zone.lookup.Expectation;
@@ -20,13 +20,13 @@ final class Expectations {
   /** An island is silent once an answer is this late, and a tenth of its round trip. */
   private static final long SILENCE_MS = 10_000;
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private volatile Set<String> silent = Set.of();
 
-  Expectations(Replica replica, Transport post) {
+  Expectations(StateContext replica, Transport transport) {
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
   }
 
   /** On the state loop, notes which of these origins are silent. */
@@ -34,9 +34,9 @@ final class Expectations {
     long now = replica.clock().now();
     Set<String> found = new HashSet<>();
     for (Origin origin : origins) {
-      long since = post.unansweredSince(origin.island).orElse(now);
-      long due = since == now ? now : post.roundTrip(origin.island, since).orElse(now);
-      if (now - due > SILENCE_MS + (due - since) / 10 || post.isCutOff(origin.island)) {
+      long since = transport.unansweredSince(origin.island).orElse(now);
+      long due = since == now ? now : transport.roundTrip(origin.island, since).orElse(now);
+      if (now - due > SILENCE_MS + (due - since) / 10 || transport.isCutOff(origin.island)) {
         found.add(origin.island);
       }
     }
@@ -73,7 +73,7 @@ final class Expectations {
     OptionalLong behind =
         queue == null || queue.names() < SHORT_QUEUE
             ? OptionalLong.empty()
-            : Forecast.back(post.routes(), replica.island(), island, queue, from, now);
-    return behind.isPresent() ? behind : post.roundTrip(island, from);
+            : Forecast.back(transport.routes(), replica.island(), island, queue, from, now);
+    return behind.isPresent() ? behind : transport.roundTrip(island, from);
   }
 }

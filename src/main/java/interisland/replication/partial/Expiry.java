@@ -1,6 +1,6 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.Holdings.Stage;
@@ -17,15 +17,12 @@ import org.xbill.DNS.Type;
  * and stays current, until its origin's reply drops it, which can be a blackout away. From format
  * 4, a use in that time takes the request back. The state loop owns it.
  */
-record Expiry(Replica replica, Holdings holdings, Function<String, Origin> origins) {
+record Expiry(StateContext replica, Holdings holdings, Function<String, Origin> origins) {
   /** No use takes back an operator's order. */
   void letGo(Holding holding, boolean ordered) {
     HeldName held = holding.held();
     Origin origin = origins.apply(holding.origin());
     origin.forget(held.apex(), held.name());
-    if (replica.format() < 4) {
-      return;
-    }
     if (!isFetched(origin, held)) {
       holdings.remove(held);
     } else if (ordered) {
@@ -87,7 +84,7 @@ record Expiry(Replica replica, Holdings holdings, Function<String, Origin> origi
     for (Answer.Source source : answer.zones()) {
       Zone zone = source.zone();
       for (Name name : answer.chain()) {
-        if ((!zone.whole() || replica.format() > 3) && name.isWithin(zone.apex())) {
+        if (name.isWithin(zone.apex())) {
           use(new HeldName(zone.apex(), name));
         }
       }
@@ -102,6 +99,6 @@ record Expiry(Replica replica, Holdings holdings, Function<String, Origin> origi
       // The reply that moved the alias may have dropped the target, which no lookup then finds.
       use(new HeldName(zone.apex(), target));
     }
-    use(Lookup.inFormat(replica.format(), zones, target, Type.A, replica.time()));
+    use(Lookup.answer(zones, target, Type.A, replica.time()));
   }
 }

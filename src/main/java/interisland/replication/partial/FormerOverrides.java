@@ -6,7 +6,7 @@ import interisland.base.codec.Sha256;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.lookup.Overrides;
@@ -28,10 +28,7 @@ public final class FormerOverrides {
   private FormerOverrides() {}
 
   /** Call it just before a name's override changes. */
-  static void note(Replica replica, Name name) {
-    if (replica.format() < 4) {
-      return;
-    }
+  static void note(StateContext replica, Name name) {
     Store store = replica.store();
     for (Rr record : Overrides.of(replica.zones().snapshot(), name)) {
       byte[] key = key(record);
@@ -46,7 +43,7 @@ public final class FormerOverrides {
   }
 
   /** For the leader: whether a cache may have this record, at any TTL, from an earlier override. */
-  public static boolean includes(Replica replica, Rr record) {
+  public static boolean includes(StateContext replica, Rr record) {
     return until(replica.store(), key(record)) >= replica.clock().elapsed();
   }
 

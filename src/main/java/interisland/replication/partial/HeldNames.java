@@ -3,7 +3,7 @@ package interisland.replication.partial;
 import interisland.base.health.Refusal;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.PartialCommand.HeldName;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onlyAbsent whether to choose only those that do not exist
  */
-public record HeldNames(Replica replica, Name under, boolean onlyAbsent) {
+public record HeldNames(StateContext replica, Name under, boolean onlyAbsent) {
   private static final int ROWS_AT_ONCE = 1000;
 
   /**
@@ -51,7 +51,7 @@ public record HeldNames(Replica replica, Name under, boolean onlyAbsent) {
       Verdict verdict = zone == null ? null : zone.verdict(held.name());
       Verdict.Kind kind = verdict == null ? null : verdict.kind();
       // Before format 4, a drop cannot remove the row of a zone that is whole or gone.
-      boolean listed = (zone == null || zone.whole()) ? replica.format() > 3 : kind != null;
+      boolean listed = (zone == null || zone.whole()) ? true : kind != null;
       if (listed && (!onlyAbsent || kind == Verdict.Kind.ABSENT)) {
         names.add(new Held(held, kind, holding.usedAt()));
       }

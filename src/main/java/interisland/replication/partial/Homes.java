@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param island the origin
  * @param format what the island that asks reads
  */
-record Homes(String island, Zones zones, Subscriptions subscriptions, int format) {
+record Homes(String island, Zones zones, Subscriptions subscriptions) {
   /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */
   List<Zone> of(Name name) {
     List<Zone> homes = new ArrayList<>(2);
@@ -34,7 +34,7 @@ record Homes(String island, Zones zones, Subscriptions subscriptions, int format
 
   /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */
   @Nullable Zone resolving(Zone zone, Name name) {
-    Zone root = format > 1 && !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
+    Zone root = !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
     Verdict verdict = root == null ? null : subscriptions.verdictToTell(zone, name);
     return verdict != null
             && verdict.kind() == Verdict.Kind.DELEGATED

@@ -2,10 +2,9 @@ package interisland.replication.partial;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.PartialCommand.HeldName;
-import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.zone.Zone;
 import java.util.LinkedHashMap;
@@ -17,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings {@link LateReply late replies} into the partial replicas. It is for the state loop. */
 record LateReader(
-    Replica replica,
+    StateContext replica,
     ZoneLists lists,
     Holdings holdings,
     ReplicaDrafts drafts,
     Repairs repairs,
     EarlyReplies early,
-    Partials.Listener listener) {
+    PartialListener listener) {
   boolean isDue(Origin origin) {
     return sealedZone(origin) != null || due(origin) != null;
   }
@@ -71,10 +70,7 @@ record LateReader(
       return null;
     }
     LateReply reply = LateReply.read(origin.late.first());
-    return reply.after() <= origin.applied.replies
-            && (replica.format() > 3 || unsealed(origin, reply).isEmpty())
-        ? reply
-        : null;
+    return reply.after() <= origin.applied.replies ? reply : null;
   }
 
   private static List<ReplySection> unsealed(Origin origin, LateReply reply) {
@@ -134,9 +130,6 @@ record LateReader(
             name,
             right ? Misses.arrival(replica, apex, name) : Arrival.OTHER,
             (first, second) -> first == second ? first : Arrival.OTHER);
-        if (replica.format() < 3) {
-          settle(origin, arrivals);
-        }
       }
       if (shown) {
         drafts.setDigest(apex, digest);

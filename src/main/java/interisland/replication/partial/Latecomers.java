@@ -2,7 +2,7 @@ package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.replication.partial.Watches.Subscription;
@@ -35,13 +35,12 @@ record Latecomers(long passed, long room) {
   /** Adds a message's worth, as they are in this version. Returns those that are still to join. */
   @Nullable Latecomers addSome(
       List<Item> section,
-      Replica replica,
+      StateContext replica,
       Subscriptions subscriptions,
       NameSubscriber subscriber,
-      Zone version,
-      int format) {
+      Zone version) {
     Name apex = version.apex();
-    Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions, format);
+    Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions);
     Map<Name, Item> items = new LinkedHashMap<>();
     long work = 0;
     long looked = passed;
@@ -51,14 +50,14 @@ record Latecomers(long passed, long room) {
       }
       looked++;
       Name name = request.name();
-      boolean follows = replica.format() > 3 && request.kind() == NameRequest.Kind.FOLLOW;
+      boolean follows = request.kind() == NameRequest.Kind.FOLLOW;
       if ((follows || request.kind() == NameRequest.Kind.ASK)
           && homes.of(name).stream().anyMatch(home -> home.apex().equals(apex))
           && subscriptions.watches.get(new Subscription(subscriber.island, apex, name)) == null) {
         Verdict verdict = subscriptions.verdictToTell(version, name);
         byte[] encoded = ReplySection.encode(apex, name, verdict);
         work += ReplyWriter.work(verdict, encoded);
-        if (verdict != null && ReplyWriter.canTell(verdict, encoded, format)) {
+        if (verdict != null && ReplyWriter.canTell(verdict, encoded)) {
           items.put(name, new Item(name, verdict, false));
         }
       }
@@ -70,6 +69,6 @@ record Latecomers(long passed, long room) {
     boolean more =
         looked < subscriber.heldUp.size()
             || section.stream().anyMatch(item -> ReplyWriter.target(item) != null);
-    return replica.format() > 3 && left > 0 && more ? new Latecomers(looked, left) : null;
+    return left > 0 && more ? new Latecomers(looked, left) : null;
   }
 }

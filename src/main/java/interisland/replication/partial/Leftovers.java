@@ -2,9 +2,8 @@ package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.store.StoredQueue;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -19,12 +18,12 @@ import java.util.TreeSet;
  * zone that comes back shows nothing from before. It acts from format 4, on the state loop.
  */
 record Leftovers(
-    Replica replica,
+    StateContext replica,
     ZoneLists lists,
     Holdings holdings,
     ReplicaDrafts drafts,
     Repairs repairs,
-    Partials.Listener listener) {
+    PartialListener listener) {
   private static final List<PartialTable> BY_ORIGIN_AND_APEX =
       List.of(
           PartialTable.STAGED,
@@ -44,9 +43,6 @@ record Leftovers(
 
   /** Ends what was under way from an origin for a zone. Tickets then ask for its names anew. */
   void end(Origin origin, Name apex) {
-    if (replica.format() < 4) {
-      return;
-    }
     StoredQueue staged = origin.staged(apex);
     while (!staged.isEmpty()) {
       for (Item item : ReplySection.read(new ByteReader(staged.take())).items()) {
@@ -75,9 +71,6 @@ record Leftovers(
    * next origin is asked for them, unless that is this island.
    */
   void zoneChanged(Name apex) {
-    if (replica.format() < 4) {
-      return;
-    }
     Zone zone = replica.zones().snapshot().get(apex);
     boolean own = zone != null && zone.info().origin().equals(replica.island());
     if (own || !hasNames(apex)) {

@@ -1,6 +1,6 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
 import java.util.OptionalLong;
 
@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  * stay here while anything is queued on their way: at our link, at a relay, or at the subscriber.
  * It is for a leader's state loop.
  */
-record LinkShare(Replica replica, Transport post) {
+record LinkShare(StateContext replica, Transport transport) {
   /** The link's room is about four seconds. Changes leave half of it to deltas. */
   private static final int PARTS = 4;
 
@@ -23,10 +23,10 @@ record LinkShare(Replica replica, Transport post) {
   /** The bytes that a reply of changes may have now. */
   int room(NameSubscriber subscriber) {
     String island = subscriber.island;
-    long part = post.room(island, Transport.Channel.CONTROL) / PARTS;
+    long part = transport.room(island, Transport.Channel.CONTROL) / PARTS;
     boolean clear =
-        post.room(island, Transport.Channel.REPLY) > part * (PARTS - 1)
-            && !post.isBackedUp(island, Transport.Channel.REPLY)
+        transport.room(island, Transport.Channel.REPLY) > part * (PARTS - 1)
+            && !transport.isBackedUp(island, Transport.Channel.REPLY)
             && !(subscriber.hasBacklog() && isReceiptOverdue(subscriber));
     return clear ? Math.clamp(part, 1, ReplyWriter.MAX_BYTES) : 0;
   }
@@ -36,7 +36,7 @@ record LinkShare(Replica replica, Transport post) {
     OptionalLong due =
         written.awaited == 0 || written.replies - written.awaited < REPLIES_UNPACED
             ? OptionalLong.empty()
-            : post.roundTrip(subscriber.island, written.awaitedSince);
+            : transport.roundTrip(subscriber.island, written.awaitedSince);
     long margin = Math.max(RECEIPT_MARGIN_MS, replica.clock().during(RECEIPT_MARGIN_REAL_MS));
     return due.isPresent() && replica.clock().now() > due.getAsLong() + margin;
   }

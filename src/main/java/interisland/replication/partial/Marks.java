@@ -48,12 +48,9 @@ final class Marks {
   }
 
   /** Adds a mark of a zone that has many, or is being swept. */
-  void addApart(byte[] entry, int format) {
+  void addApart(byte[] entry) {
     StoredQueue queue =
-        format < 3
-            ? heldUp
-            : byZone.computeIfAbsent(
-                Name.fromWire(entry), apex -> new StoredQueue(store, key(apex)));
+        byZone.computeIfAbsent(Name.fromWire(entry), apex -> new StoredQueue(store, key(apex)));
     queue.add(entry);
   }
 

@@ -1,8 +1,7 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.replication.partial.Partials.Arrival;
 import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -16,9 +15,9 @@ final class Misses {
   private Misses() {}
 
   /** The zone that a missing name must come into. */
-  static @Nullable Zone source(Zones zones, Name anchor, int format) {
+  static @Nullable Zone source(Zones zones, Name anchor) {
     Zone zone = zones.enclosing(anchor);
-    boolean shown = zone != null && !zone.info().withheld() && format > 1;
+    boolean shown = zone != null && !zone.info().withheld();
     Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
     return resolver == null ? zone : resolver;
   }
@@ -28,19 +27,17 @@ final class Misses {
    * while another zone denies the name here, since that zone has yet to hear of a new cut or of its
    * own end.
    */
-  static Arrival arrival(Replica replica, Name apex, Name name) {
-    int format = replica.format();
-    Zone shown = format > 3 ? source(replica.zones().snapshot(), name, format) : null;
+  static Arrival arrival(StateContext replica, Name apex, Name name) {
+    Zone shown = source(replica.zones().snapshot(), name);
     Verdict other = shown == null || shown.apex().equals(apex) ? null : shown.verdict(name);
     return other != null && other.kind() == Verdict.Kind.ABSENT ? Arrival.OTHER : Arrival.REPLY;
   }
 
   /** The name is here, and shows as soon as its zone has caught up. */
-  static boolean isWithheld(@Nullable Zone zone, Name name, int format) {
+  static boolean isWithheld(@Nullable Zone zone, Name name) {
     return zone != null
         && zone.info().withheld()
-        && (zone.whole()
-            || (zone.verdict(name) != null && !(format > 2 && mayNeverBeSealed(zone))));
+        && (zone.whole() || (zone.verdict(name) != null && !(mayNeverBeSealed(zone))));
   }
 
   /**
@@ -52,15 +49,8 @@ final class Misses {
   }
 
   /** The name whose zone is missed: for the DS set of an apex, the zone above. */
-  static Name anchor(Zones zones, Name name, int type, int format) {
-    if (format > 3) {
-      return type == Type.DS && Delegations.missesParent(zones, name) && isSettled(zones, name)
-          ? name.parent()
-          : name;
-    }
-    Zone zone = type == Type.DS ? zones.get(name) : null;
-    Zone above = zone == null ? null : zones.enclosing(name.parent());
-    return zone != null && shows(zone, name) && above != null && !shows(above, name)
+  static Name anchor(Zones zones, Name name, int type) {
+    return type == Type.DS && Delegations.missesParent(zones, name) && isSettled(zones, name)
         ? name.parent()
         : name;
   }

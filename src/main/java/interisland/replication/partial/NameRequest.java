@@ -44,10 +44,6 @@ record NameRequest(Kind kind, Name name, Name apex, Turn turn, @Nullable Compari
     return new NameRequest(kind, name, Name.ROOT, turn);
   }
 
-  NameRequest withoutTurn() {
-    return new NameRequest(kind, name, apex, Turn.LAST, comparison);
-  }
-
   @SuppressWarnings("EnumOrdinal") // the order is the format
   static NameRequest read(ByteReader in) {
     int first = in.u8();
@@ -67,9 +63,9 @@ record NameRequest(Kind kind, Name name, Name apex, Turn turn, @Nullable Compari
   /** A request message. Its time is the asker's, and 0 in format 1. */
   record StreamMessage(long time, List<NameRequest> requests) {}
 
-  static ByteWriter startMessage(int format, long time) {
-    ByteWriter message = new ByteWriter().u8(format == 1 ? 1 : TIMED_FORMAT);
-    return format == 1 ? message : message.varint(time);
+  static ByteWriter startMessage(long time) {
+    ByteWriter message = new ByteWriter().u8(TIMED_FORMAT);
+    return message.varint(time);
   }
 
   static StreamMessage readMessage(byte[] message) {

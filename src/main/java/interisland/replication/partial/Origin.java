@@ -4,7 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Store;
 import interisland.base.store.StoredQueue;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +69,10 @@ final class Origin {
   final RequestCounts applied;
   final StoredQueue reviews;
   final RequestBacklog backlog;
-  private final Replica replica;
+  private final StateContext replica;
   private final Store store;
 
-  Origin(Replica replica, String island) {
+  Origin(StateContext replica, String island) {
     this.replica = replica;
     this.island = island;
     store = replica.store();
@@ -184,12 +184,12 @@ final class Origin {
   }
 
   /** Takes queued requests for one message in the format that the origin reads. */
-  byte[] writeMessage(int maxBytes, int format, Expiry expiry) {
-    ByteWriter message = NameRequest.startMessage(format, Math.max(1, replica.time()));
+  byte[] writeMessage(int maxBytes, Expiry expiry) {
+    ByteWriter message = NameRequest.startMessage(Math.max(1, replica.time()));
     long sent = requestsSent(store);
     int names = 0;
     // A message is read only once it is whole, so even in one lane light requests have their own.
-    boolean heavy = unsent.hasNext(true, 2);
+    boolean heavy = unsent.hasNext(true);
     do {
       NameRequest request = unsent.take();
       if (request.kind() == NameRequest.Kind.ASK) {
@@ -204,8 +204,8 @@ final class Origin {
           && !expiry.confirmForget(this, request)) {
         continue;
       }
-      message.raw((format == 1 ? request.withoutTurn() : request).toBytes());
-    } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy, 2));
+      message.raw((request).toBytes());
+    } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy));
     store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
     return message.toBytes();
   }
@@ -242,9 +242,7 @@ final class Origin {
   }
 
   private Wanted counted(Name name, Turn turn) {
-    return replica.format() == 1
-        ? Wanted.UNCOUNTED
-        : new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
+    return new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
   }
 
   private Wanted queue(Name name, Wanted wanted) {

@@ -3,12 +3,13 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.FeedListener;
 import interisland.replication.feed.Feeds;
 import interisland.replication.partial.PartialCommand.HeldName;
 import interisland.zone.Claim;
@@ -34,75 +35,11 @@ import org.jspecify.annotations.Nullable;
  * owns it, and the methods that change anything are only for commands.
  */
 public final class Partials implements StateModule<PartialCommand> {
-  /** Why a missing name deserves another look. The order is part of the disk format. */
-  public enum Arrival {
-    /** The origin's reply has taken effect. */
-    REPLY,
-    /** The origin replied that it has no zone for the name. */
-    NO_ZONE,
-    OTHER
-  }
-
-  /** Hears, while a command is applied, of what may end a miss. */
-  public interface Listener {
-    void arrived(Name name, Arrival arrival);
-
-    /** Anything at or below this name may have changed. */
-    void zoneChanged(Name apex);
-  }
-
-  /** Fills an own zone that is itself partial, and then calls {@link #changed}. */
-  @FunctionalInterface
-  public interface Resolver {
-    /**
-     * Called in a command, perhaps more than once, for a name that the zone does not hold. Returns
-     * false if it will not come. The turn is null unless a host waits for the name.
-     */
-    boolean wanted(Name apex, Name name, @Nullable Turn turn);
-
-    /** Whether a name has been wanted and is still to come. It changes nothing. */
-    default boolean isComing(Name apex, Name name) {
-      return true;
-    }
-
-    /** What its zone would say of a name that does not exist. It changes nothing. */
-    default Verdict denial(Name apex, Name name) {
-      return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
-    }
-
-    /** Called in a command to give a zone a new serial, if it is one of the resolver's. */
-    default void advance(Name apex) {}
-
-    /** Called in a command to move the serials of all its zones this far on. */
-    default void leap(int leap) {}
-
-    /** Called in a command to move a zone past a serial that another origin gave its apex. */
-    default void pass(Name apex, int serial) {}
-
-    /** Called in a command for a held name that no island has used for a long time. */
-    default void unused(Name apex, Name name) {}
-  }
-
-  /**
-   * A name that is being fetched.
-   *
-   * @param sentAt the mission time of the request, or 0 if it has not left
-   * @param number its place among the names whose {@link Turn} has that level
-   */
-  public record Fetch(String origin, long sentAt, int level, long number) {
-    private Fetch(String origin) {
-      this(origin, 0, 0, 0);
-    }
-
-    private static Fetch of(String origin, Origin.Wanted wanted) {
-      return new Fetch(origin, wanted.sentAt(), wanted.shared().level(), wanted.number());
-    }
-  }
 
   private static final long ALARM_PAUSE_MS = 5000;
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final Expectations expectations;
   private final ZoneLists lists;
   private final Holdings holdings;
@@ -112,13 +49,13 @@ public final class Partials implements StateModule<PartialCommand> {
   private final LeaderTask marking;
   private final LeaderTask following;
   private final Usage usage = new Usage();
-  private final List<Listener> listeners = new ArrayList<>();
-  private Resolver resolver = (_, _, _) -> true;
+  private final List<PartialListener> listeners = new ArrayList<>();
+  private NameResolver resolver = (_, _, _) -> true;
 
-  public Partials(Replica replica, Ledger ledger, Transport post, Feeds feeds) {
-    this(replica, ledger, post, ZoneLists.of(feeds));
+  public Partials(StateContext replica, Ledger ledger, Transport transport, Feeds feeds) {
+    this(replica, ledger, transport, ZoneLists.of(feeds));
     feeds.listen(
-        new Feeds.Listener() {
+        new FeedListener() {
           @Override
           public void zoneChanged(Name apex) {
             asking.zoneChanged(apex);
@@ -175,23 +112,26 @@ public final class Partials implements StateModule<PartialCommand> {
         });
   }
 
-  public Partials(Replica replica, Ledger ledger, Transport post, ZoneLists lists) {
+  public Partials(StateContext replica, Ledger ledger, Transport transport, ZoneLists lists) {
     this.replica = replica;
-    this.post = post;
-    expectations = new Expectations(replica, post);
+    this.transport = transport;
+    expectations = new Expectations(replica, transport);
     this.lists = lists;
     holdings = new Holdings(replica.store());
     subscriptions = new Subscriptions(replica, ledger, lists, () -> resolver);
-    asking = new Asking(replica, post, lists, holdings, new Broadcast());
+    asking = new Asking(replica, transport, lists, holdings, new Broadcast());
     answering =
         new Answering(
-            replica, post, subscriptions, shown -> resolver.pass(shown.apex(), shown.serial()));
+            replica,
+            transport,
+            subscriptions,
+            shown -> resolver.pass(shown.apex(), shown.serial()));
     marking =
         new LeaderTask(
             replica,
             () -> subscriptions.unmarkedZones().isEmpty() ? null : new PartialCommand.Mark());
     following = new LeaderTask(replica, this::nextFollow);
-    post.listen(Transport.Channel.BULK, new Bulk());
+    transport.listen(Transport.Channel.BULK, new Bulk());
     ledger.listen(subscriptions);
     ledger.listen(
         new Ledger.Listener() {
@@ -207,7 +147,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
   /** An older origin cannot say whether they are of its history. */
   private boolean canConfirmKeptNames(String origin) {
-    return post.format(origin) > 2;
+    return true;
   }
 
   private void listAsHeld(HeldName held, String origin) {
@@ -219,7 +159,7 @@ public final class Partials implements StateModule<PartialCommand> {
   /** Local names are never asked for, so only the list can tell of a zone that has them by name. */
   private @Nullable PartialCommand nextFollow() {
     for (Name name : LocalZones.CATCH_ALLS) {
-      Claim claim = replica.format() == 1 ? null : replica.zones().snapshot().claim(name);
+      Claim claim = replica.zones().snapshot().claim(name);
       if (claim != null
           && !claim.island().equals(replica.island())
           && !claim.island().equals(Claim.NOBODY)
@@ -242,11 +182,11 @@ public final class Partials implements StateModule<PartialCommand> {
     return usage;
   }
 
-  public void listen(Listener listener) {
+  public void listen(PartialListener listener) {
     listeners.add(listener);
   }
 
-  public void resolveWith(Resolver newResolver) {
+  public void resolveWith(NameResolver newResolver) {
     resolver = newResolver;
   }
 
@@ -267,8 +207,8 @@ public final class Partials implements StateModule<PartialCommand> {
 
   private @Nullable Fetch want(Name name, int type, boolean confirm, Turn turn, boolean newWaiter) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = Misses.anchor(zones, name, type, replica.format());
-    Zone zone = Misses.source(zones, anchor, replica.format());
+    Name anchor = Misses.anchor(zones, name, type);
+    Zone zone = Misses.source(zones, anchor);
     String island = Misses.islandOf(zones, anchor);
     if (island == null) {
       return null;
@@ -278,11 +218,7 @@ public final class Partials implements StateModule<PartialCommand> {
       return new Fetch(island);
     }
     boolean own = island.equals(replica.island());
-    if (replica.format() < 4 && onlyRepeatsDelegation(zones, anchor)) {
-      listeners.forEach(listener -> listener.arrived(name, Arrival.NO_ZONE));
-      return null;
-    }
-    if (!confirm && Misses.isWithheld(zone, name, replica.format())) {
+    if (!confirm && Misses.isWithheld(zone, name)) {
       return new Fetch(island);
     }
     if (zone != null && own) {
@@ -295,7 +231,6 @@ public final class Partials implements StateModule<PartialCommand> {
     // No reply can fill a zone that its origin has forgotten, so a ticket would ask again and
     // again. The adoption wakes it. Nothing would wake an order, which asks only once.
     if (zone != null
-        && replica.format() > 3
         && !turn.equals(Turn.ORDERED)
         && lists.isForked(zone.apex())
         && !lists.isListed(zone.apex())) {
@@ -313,40 +248,35 @@ public final class Partials implements StateModule<PartialCommand> {
    */
   private boolean onlyRepeatsDelegation(Zones zones, Name anchor) {
     String island = Misses.islandOf(zones, anchor);
-    return island != null
-        && !island.equals(replica.island())
-        && post.format(island) == 1
-        && !Objects.equals(Misses.source(zones, anchor, replica.format()), zones.enclosing(anchor));
+    return false;
   }
 
   /** Looks a name up as every member of the island does, for a command. */
   public Answer lookUp(Name name, int type) {
-    return Lookup.inFormat(
-        replica.format(), replica.zones().snapshot(), name, type, replica.time());
+    return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
   }
 
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
   public boolean isComing(Name name, int type) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = Misses.anchor(zones, name, type, replica.format());
+    Name anchor = Misses.anchor(zones, name, type);
     String island = Misses.islandOf(zones, anchor);
     Origin origin = island == null ? null : asking.find(island);
-    Zone zone = Misses.source(zones, anchor, replica.format());
+    Zone zone = Misses.source(zones, anchor);
     if (Misses.isAwaited(zones, anchor)) {
       return true;
     }
     if (replica.island().equals(island)) {
       return zone == null || zone.whole() || resolver.isComing(zone.apex(), name);
     }
-    return Misses.isWithheld(zone, name, replica.format())
-        || (origin != null && origin.isOutstanding(name));
+    return Misses.isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
   }
 
   /** Whether our own resolver is to bring a missing name. It changes nothing. */
   public boolean isBeingResolved(Name name, int type) {
     Zones zones = replica.zones().snapshot();
-    Name anchor = Misses.anchor(zones, name, type, replica.format());
-    Zone zone = Misses.source(zones, anchor, replica.format());
+    Name anchor = Misses.anchor(zones, name, type);
+    Zone zone = Misses.source(zones, anchor);
     return replica.island().equals(Misses.islandOf(zones, anchor))
         && zone != null
         && !zone.whole()
@@ -362,7 +292,7 @@ public final class Partials implements StateModule<PartialCommand> {
   public void keep(Answer answer) {
     Zones zones = replica.zones().snapshot();
     for (Name name : answer.chain()) {
-      Zone zone = replica.format() > 3 ? zones.enclosing(name) : null;
+      Zone zone = zones.enclosing(name);
       if (zone != null && zone.whole() && !zone.info().origin().equals(replica.island())) {
         listAsHeld(new HeldName(zone.apex(), name), zone.info().origin());
       }
@@ -380,12 +310,12 @@ public final class Partials implements StateModule<PartialCommand> {
       } else if (holdings.get(held) == null) {
         holdings.put(held, replica.island(), replica.elapsed());
       }
-      boolean dropped = zone.verdict(name) == null && replica.format() > 1;
+      boolean dropped = zone.verdict(name) == null;
       listeners.forEach(each -> each.arrived(name, dropped ? Arrival.NO_ZONE : Arrival.REPLY));
     }
   }
 
-  /** Tells that a zone's {@link Resolver#denial} has changed, and its SOA with it. */
+  /** Tells that a zone's {@link NameResolver#denial} has changed, and its SOA with it. */
   public void denialChanged(Name apex) {
     subscriptions.retell(apex);
   }
@@ -410,7 +340,7 @@ public final class Partials implements StateModule<PartialCommand> {
    */
   public Expectation expectedAt(
       Zones zones, Name name, int type, LongSupplier pending, long unlogged) {
-    String island = Misses.islandOf(zones, Misses.anchor(zones, name, type, replica.knownFormat()));
+    String island = Misses.islandOf(zones, Misses.anchor(zones, name, type));
     if (island == null) {
       return Expectation.NO_ROUTE;
     }
@@ -432,19 +362,14 @@ public final class Partials implements StateModule<PartialCommand> {
 
   /** When a fetch will be answered. Any thread may call. */
   public Expectation expectedAt(Fetch fetch) {
-    Origin origin = asking.find(fetch.origin);
-    return expectations.of(fetch.origin, origin, fetch.sentAt, fetch.level, fetch.number, 0);
+    Origin origin = asking.find(fetch.origin());
+    return expectations.of(
+        fetch.origin(), origin, fetch.sentAt(), fetch.level(), fetch.number(), 0);
   }
 
   /** How many names are held on demand, or outstanding. */
   public long names() {
     return NameCount.get(replica.store());
-  }
-
-  /** Whether every island that asks this one for names reads a format. */
-  public boolean subscribersRead(int format) {
-    return subscriptions.subscribers().stream()
-        .allMatch(each -> post.format(each.island) >= format);
   }
 
   /** How many names this island has ever requested. Any thread may call. */
@@ -485,17 +410,6 @@ public final class Partials implements StateModule<PartialCommand> {
   }
 
   @Override
-  public void upgrade(int format) {
-    if (format == 2) {
-      asking.upgrade();
-    } else if (format == 3) {
-      subscriptions.markAll();
-    } else if (format == 4) {
-      asking.enterFormat4();
-    }
-  }
-
-  @Override
   public Object apply(PartialCommand command) {
     switch (command) {
       case PartialCommand.Ask ask -> asking.ask(ask.origin(), ask.maxBytes(), false);
@@ -515,7 +429,7 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
       case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
         FormerOverrides.note(replica, name);
-        long leaps = replica.format() > 3 ? Endings.leaps(replica.store()) : 0;
+        long leaps = Endings.leaps(replica.store());
         boolean changed = Overrides.set(replica.zones(), name, records, replica.time(), leaps);
         listeners.forEach(listener -> listener.arrived(name, Arrival.OTHER));
         return changed;
@@ -576,13 +490,11 @@ public final class Partials implements StateModule<PartialCommand> {
     }
   }
 
-  private final class Broadcast implements Listener {
+  private final class Broadcast implements PartialListener {
     @Override
     public void arrived(Name name, Arrival arrival) {
       boolean inVain =
-          arrival == Arrival.REPLY
-              && replica.format() > 3
-              && onlyRepeatsDelegation(replica.zones().snapshot(), name);
+          arrival == Arrival.REPLY && onlyRepeatsDelegation(replica.zones().snapshot(), name);
       listeners.forEach(listener -> listener.arrived(name, inVain ? Arrival.NO_ZONE : arrival));
     }
 

@@ -1,6 +1,6 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Floors;
@@ -28,30 +28,30 @@ final class Recovery {
   /** In place of the hash of a reply that could not be read. */
   private static final long UNREAD = -1;
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final ZoneLists lists;
   private final ReplicaDrafts drafts;
-  private final Partials.Listener listener;
+  private final PartialListener listener;
   private final Leftovers leftovers;
   private final Repairs repairs;
   private final AskingAgain again;
 
   Recovery(
-      Replica replica,
-      Transport post,
+      StateContext replica,
+      Transport transport,
       ZoneLists lists,
       ReplicaDrafts drafts,
       Leftovers leftovers,
-      Partials.Listener listener) {
+      PartialListener listener) {
     this.listener = listener;
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
     this.lists = lists;
     this.drafts = drafts;
     this.leftovers = leftovers;
     repairs = new Repairs(replica);
-    again = new AskingAgain(replica, post);
+    again = new AskingAgain(replica, transport);
   }
 
   /** This island was restored, so its names may be older than some that it has shown (P2). */
@@ -84,7 +84,7 @@ final class Recovery {
 
   /** The streams have begun anew, and the origin has forgotten our names. */
   void restarted(Origin origin) {
-    askAgain(origin, true, _ -> post.format(origin.island) > 2);
+    askAgain(origin, true, _ -> true);
   }
 
   private void askAgain(Origin origin, boolean suspect, Predicate<Zone> comparable) {
@@ -98,10 +98,8 @@ final class Recovery {
   /** Nothing says what a discarded reply held, so everything is asked for again. */
   void discarded(Origin origin) {
     repair(origin, false);
-    if (replica.format() > 2) {
-      origin.applied.previous = UNREAD;
-      origin.applied.save();
-    }
+    origin.applied.previous = UNREAD;
+    origin.applied.save();
   }
 
   /** Sees that a reply, as it arrives, follows the last. If not, the origin went back in time. */
@@ -121,15 +119,10 @@ final class Recovery {
   }
 
   private void repair(Origin origin, boolean suspect) {
-    int format = post.format(origin.island);
-    startOver(origin, new Doubt(true, suspect, false), _ -> format > 2);
+    startOver(origin, new Doubt(true, suspect, false), _ -> true);
     again.begin(origin, Scope.DOUBTED);
     for (Zone zone : zonesOf(origin.island)) {
-      if (format == 1) {
-        // That origin cannot say when the names are right again.
-        replica.zones().installPartial(zone.apex(), zone.info().withConfirmedAt(0), zone.head());
-        again.begin(origin, Scope.HELD, zone.apex());
-      } else if (!repairs.has(origin, zone.apex())) {
+      if (!repairs.has(origin, zone.apex())) {
         repairs.begin(origin, zone.apex(), true);
       }
     }
@@ -174,7 +167,7 @@ final class Recovery {
 
   /** Whether the zone must stay as it is, since this seal may be of another history. */
   boolean refuses(Origin origin, @Nullable Zone zone, ReplySection.Seal seal) {
-    if (replica.format() < 3 || zone == null || !isShowable(origin, zone)) {
+    if (zone == null || !isShowable(origin, zone)) {
       return false;
     }
     Name apex = zone.apex();
@@ -227,9 +220,7 @@ final class Recovery {
 
   /** The feeds empty a partial replica when its zone starts a new history. */
   void refill(Origin origin, Name apex) {
-    if (post.format(origin.island) == 1) {
-      again.begin(origin, Scope.HELD, apex);
-    } else if (!repairs.has(origin, apex) || repairs.doubt(origin, apex) != null) {
+    if (!repairs.has(origin, apex) || repairs.doubt(origin, apex) != null) {
       repairs.begin(origin, apex, false);
     }
   }
@@ -239,7 +230,7 @@ final class Recovery {
    * Nothing else would remove it if its zone were gone, and the names below it would miss for ever.
    */
   void dropIfUnknown(Zone zone) {
-    if (replica.format() > 2 && zone.size() == 0 && !lists.isListed(zone.apex())) {
+    if (zone.size() == 0 && !lists.isListed(zone.apex())) {
       drop(zone);
     }
   }
@@ -264,6 +255,6 @@ final class Recovery {
     Stream<Zone> zones =
         replica.zones().snapshot().all().stream()
             .filter(zone -> !zone.whole() && zone.info().origin().equals(island));
-    return (replica.format() > 2 ? zones.sorted(Comparator.comparing(Zone::apex)) : zones).toList();
+    return (zones.sorted(Comparator.comparing(Zone::apex))).toList();
   }
 }

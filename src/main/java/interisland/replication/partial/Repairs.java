@@ -2,7 +2,7 @@ package interisland.replication.partial;
 
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ final class Repairs {
 
   private final Store store;
 
-  Repairs(Replica replica) {
+  Repairs(StateContext replica) {
     store = replica.store();
   }
 

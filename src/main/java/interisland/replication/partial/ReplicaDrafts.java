@@ -3,7 +3,7 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.StoredQueue;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 import java.util.HashMap;
@@ -27,10 +27,10 @@ final class ReplicaDrafts {
     }
   }
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Map<Name, Run> drafts = new HashMap<>();
 
-  ReplicaDrafts(Replica replica) {
+  ReplicaDrafts(StateContext replica) {
     this.replica = replica;
   }
 

@@ -5,7 +5,6 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.dns.Name;
-import interisland.dtn.stream.Transport;
 import interisland.replication.partial.Comparison.Finding;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,47 +116,6 @@ record Reply(
     ByteReader in = new ByteReader(message);
     in.skip(1);
     return in.varint();
-  }
-
-  /** Sends it, in halves if it is too long for one message. No one item is. */
-  void send(Transport post, NameSubscriber to, List<Finding> findings, boolean heartbeat) {
-    RequestCounts written = to.written;
-    int format = post.format(to.island);
-    // A heartbeat asks again, in case the awaited reply was discarded.
-    boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
-    Extras more = format > 2 ? new Extras(written.previous, wantsReceipt, findings) : null;
-    long next = format > 1 ? written.replies + 1 : 0;
-    byte[] message =
-        new Reply(epoch, time, current, sections, homeless, next, written.late, more).toBytes();
-    if (message.length <= Transport.MAX_MESSAGE_BYTES) {
-      post.send(to.island, Transport.Channel.REPLY, message);
-      if (format > 2 && wantsReceipt && written.awaited == 0) {
-        written.awaited = next;
-        written.awaitedSince = time;
-      }
-      if (format > 1) {
-        written.replies++;
-        written.previous = format > 2 ? hash(message) : 0;
-        written.save();
-      }
-      return;
-    }
-    List<ReplySection> parts = sections;
-    if (parts.size() == 1) {
-      ReplySection whole = parts.getFirst();
-      List<ReplySection.Item> items = whole.items();
-      int half = items.size() / 2;
-      parts =
-          List.of(
-              new ReplySection(whole.apex(), whole.fresh(), items.subList(0, half), null),
-              new ReplySection(
-                  whole.apex(), false, items.subList(half, items.size()), whole.end()));
-    }
-    int half = parts.size() / 2;
-    new Reply(epoch, time, false, parts.subList(0, half), List.of())
-        .send(post, to, findings, false);
-    new Reply(epoch, time, current, parts.subList(half, parts.size()), homeless)
-        .send(post, to, List.of(), heartbeat);
   }
 
   byte[] toBytes() {

@@ -1,6 +1,6 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,25 +19,24 @@ final class ReplyPace {
   /** The size of a reply that cannot wait for the turn of the changes that go with it. */
   private static final int SMALL_BYTES = 1000;
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final LinkShare share;
   private long nextHeartbeat;
   private long wroteNanos;
   private int dueAtLastWrite;
 
-  ReplyPace(Replica replica, Transport post, LinkShare share) {
+  ReplyPace(StateContext replica, Transport transport, LinkShare share) {
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
     this.share = share;
     wroteNanos = replica.loop().nanos() - QUIET_NANOS;
   }
 
   PartialCommand.@Nullable AnswerInBulk nextInBulk(NameSubscriber subscriber) {
     String island = subscriber.island;
-    boolean due =
-        !subscriber.isLeaving() && subscriber.requests().hasNext(true, post.format(island));
-    long room = due ? post.room(island, Transport.Channel.BULK) : 0;
+    boolean due = !subscriber.isLeaving() && subscriber.requests().hasNext(true);
+    long room = due ? transport.room(island, Transport.Channel.BULK) : 0;
     return room <= 0
         ? null
         : new PartialCommand.AnswerInBulk(island, (int) Math.min(room, ReplyWriter.MAX_BYTES));
@@ -48,14 +47,14 @@ final class ReplyPace {
     boolean setBack = nextHeartbeat - now > HEARTBEAT_MS;
     boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
     int due = subscriber.due.size();
-    boolean asked = subscriber.requests().hasNext(false, post.format(subscriber.island));
+    boolean asked = subscriber.requests().hasNext(false);
     boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
     boolean urgent =
         asked || (due > 0 && due < dueAtLastWrite) || (rested && (heartbeat || due > 0));
     if (subscriber.isLeaving() || !(urgent || subscriber.hasMarks())) {
       return null;
     }
-    long room = post.room(subscriber.island, Transport.Channel.REPLY);
+    long room = transport.room(subscriber.island, Transport.Channel.REPLY);
     if (room > 0 && subscriber.hasMarks()) {
       int shared = share.room(subscriber);
       room = shared > 0 ? shared : asked || (rested && heartbeat) ? Math.min(room, SMALL_BYTES) : 0;

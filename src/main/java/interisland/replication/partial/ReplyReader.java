@@ -3,17 +3,15 @@ package interisland.replication.partial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
-import interisland.base.codec.MalformedException;
 import interisland.base.store.Page;
 import interisland.base.store.StoredQueue;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.LastShown;
 import interisland.replication.feed.Floors;
 import interisland.replication.partial.PartialCommand.HeldName;
-import interisland.replication.partial.Partials.Arrival;
 import interisland.replication.partial.ReplySection.Item;
 import interisland.replication.partial.ReplySection.Seal;
 import interisland.zone.Claim;
@@ -44,8 +42,8 @@ final class ReplyReader {
   private static final int FEW_ITEMS = 20;
   private static final int FEW_SECTIONS = 8;
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final ZoneLists lists;
   private final Holdings holdings;
   private final Expiry expiry;
@@ -57,25 +55,25 @@ final class ReplyReader {
   private final Leftovers leftovers;
   private final LateReader late;
   private final EarlyReplies early;
-  private final Partials.Listener listener;
+  private final PartialListener listener;
 
   ReplyReader(
-      Replica replica,
-      Transport post,
+      StateContext replica,
+      Transport transport,
       ZoneLists lists,
       Holdings holdings,
       Expiry expiry,
       ReplicaDrafts drafts,
       Recovery recovery,
       Leftovers leftovers,
-      Partials.Listener listener) {
+      PartialListener listener) {
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
     this.lists = lists;
     this.holdings = holdings;
     this.expiry = expiry;
     floors = new Floors(replica.store());
-    again = new AskingAgain(replica, post);
+    again = new AskingAgain(replica, transport);
     repairs = new Repairs(replica);
     this.drafts = drafts;
     this.recovery = recovery;
@@ -87,12 +85,6 @@ final class ReplyReader {
 
   void read(Origin origin, byte[] message) {
     Reply reply = Reply.read(message);
-    if (replica.format() < 3 && reply.extras() != null) {
-      throw new MalformedException("a reply is in an unknown format");
-    }
-    if (replica.format() == 1 && !reply.suitsFormat1()) {
-      throw new MalformedException("a reply has a record that older members cannot read");
-    }
     recovery.follow(origin, reply, message);
     noteSize(origin, reply.sections(), message);
     boolean light = items(reply) < HEAVY_ITEMS && longRuns(origin, reply).isEmpty();
@@ -112,7 +104,7 @@ final class ReplyReader {
     List<Item> items = sections.stream().flatMap(section -> section.items().stream()).toList();
     long asked = items.stream().filter(Item::asked).count();
     // A few names say more of a reply's head than of theirs, and changes nothing of either.
-    if (replica.format() > 1 && asked > Math.max(FEW_ITEMS, items.size() / 4)) {
+    if (asked > Math.max(FEW_ITEMS, items.size() / 4)) {
       origin.backlog.replied((int) asked, message.length);
     }
   }
@@ -130,11 +122,7 @@ final class ReplyReader {
   }
 
   void release(Origin origin) {
-    boolean together = replica.format() > 2;
     long work = noteMore(origin, 0);
-    if (work > 0 && !together) {
-      return;
-    }
     late.release(origin, HEAVY_ITEMS);
     // One at a time, replies could come faster than they leave, and the queue never empty.
     while (work < HEAVY_ITEMS && canUnpark(origin)) {
@@ -149,7 +137,7 @@ final class ReplyReader {
               1,
               reply.homeless().size()
                   + reply.sections().stream().mapToLong(section -> 1 + work(section)).sum());
-      work = together ? noteMore(origin, work) : work;
+      work = noteMore(origin, work);
     }
     early.release(origin);
   }
@@ -157,9 +145,7 @@ final class ReplyReader {
   /** What a section costs, in answers. A change ends no ticket, and costs far less. */
   private long work(ReplySection section) {
     long asked = section.items().stream().filter(Item::asked).count();
-    return replica.format() < 3
-        ? section.items().size()
-        : asked + section.toBytes().length / BYTES_AN_ANSWER;
+    return asked + section.toBytes().length / BYTES_AN_ANSWER;
   }
 
   /** Whether this node could take the next parked reply without rebuilding a long draft. */
@@ -181,7 +167,7 @@ final class ReplyReader {
   /** The zones that this reply seals after many sections. */
   private List<Name> longRuns(Origin origin, Reply reply) {
     return reply.sections().stream()
-        .filter(section -> replica.format() > 2 && section.end() instanceof Seal)
+        .filter(section -> section.end() instanceof Seal)
         .map(ReplySection::apex)
         .filter(apex -> origin.staged(apex).size() > FEW_SECTIONS)
         .toList();
@@ -202,25 +188,22 @@ final class ReplyReader {
     if (reply.extras() != null) {
       reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
     }
-    if (replica.format() > 3) {
-      reply.answeredTwice().forEach(origin::expectTwoAnswers);
-    }
+    reply.answeredTwice().forEach(origin::expectTwoAnswers);
     Zones zones = replica.zones().snapshot();
     for (ReplySection section : reply.sections()) {
       Zone zone = zones.get(section.apex());
       if (!Leftovers.speaksFor(origin, zones, section.apex())
-          || (replica.format() > 2 && section.apex().equals(Overrides.APEX))) {
+          || (section.apex().equals(Overrides.APEX))) {
         disown(origin, section, reply.late() > 0);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());
-        if (replica.format() > 1 && (zone == null || !zone.whole())) {
+        if ((zone == null || !zone.whole())) {
           endRepairIfFresh(origin, section);
           drafts.buildMore(origin, section.apex());
         } else {
           drafts.remove(section.apex());
         }
       } else if ((zone == null || !zone.whole())
-          && replica.format() > 3
           && lists.isUnlistedAfter(origin.island, section.apex(), reply.time())) {
         // The list has overtaken this reply, and the zone has been hidden or removed since.
         remove(
@@ -230,7 +213,7 @@ final class ReplyReader {
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked =
             late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
-        long aheadMs = replica.format() > 3 ? Math.max(0, reply.time() - confirmedAt) : 0;
+        long aheadMs = Math.max(0, reply.time() - confirmedAt);
         seal(
             origin,
             section,
@@ -253,7 +236,8 @@ final class ReplyReader {
       origin.applied.save();
     }
     if (reply.extras() != null && reply.extras().wantsReceipt()) {
-      post.send(origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
+      transport.send(
+          origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
     }
   }
 
@@ -264,12 +248,10 @@ final class ReplyReader {
    */
   private void disown(Origin origin, ReplySection section, boolean answeredLate) {
     leftovers.end(origin, section.apex());
-    boolean denied = replica.format() < 3;
+    boolean denied = false;
     for (Item item : section.items()) {
-      if (replica.format() > 3) {
-        origin.voidLateReplies(item.name());
-      }
-      if (replica.format() > 2 && item.verdict() != null) {
+      origin.voidLateReplies(item.name());
+      if (item.verdict() != null) {
         origin.forget(section.apex(), item.name());
       }
       if (item.asked()) {
@@ -304,8 +286,7 @@ final class ReplyReader {
   private boolean hasMoved(Origin origin, Name name) {
     Zones zones = replica.zones().snapshot();
     Claim claim = zones.claim(name);
-    return replica.format() > 2
-        && claim != null
+    return claim != null
         && !claim.island().equals(origin.island)
         && !origin.island.equals(Misses.islandOf(zones, name));
   }
@@ -316,7 +297,7 @@ final class ReplyReader {
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
     ReplicaDraft draft = null;
-    if (replica.format() > 1 && (known == null || !known.whole())) {
+    if ((known == null || !known.whole())) {
       endRepairIfFresh(origin, last);
       draft = drafts.with(origin, last);
       if (recovery.refuses(origin, known, seal) || !isSound(origin, draft, apex, seal)) {
@@ -386,7 +367,7 @@ final class ReplyReader {
   private boolean askToPass(Origin origin, Zone zone, Seal seal) {
     boolean unshown = zone.soa() == null || zone.info().barred();
     LastShown last =
-        unshown && post.format(origin.island) > 3 && Delegations.isResolvers(seal.soa())
+        unshown && Delegations.isResolvers(seal.soa())
             ? LastShown.read(replica.store(), zone.apex())
             : null;
     if (last == null
@@ -394,7 +375,7 @@ final class ReplyReader {
         || Serials.isNewer(Serials.of(seal.soa()), last.serial())) {
       return false;
     }
-    post.send(
+    transport.send(
         origin.island,
         Transport.Channel.REQUEST,
         new ShownSerial(zone.apex(), last.serial()).toBytes());
@@ -427,7 +408,7 @@ final class ReplyReader {
   /** Notes the names of a run of sections that has ended: at once, or if it is long in slices. */
   private void end(Origin origin, ReplySection last) {
     StoredQueue staged = origin.staged(last.apex());
-    if (replica.format() == 1 || staged.isEmpty()) {
+    if (staged.isEmpty()) {
       forEachPart(origin, last, part -> note(origin, part, last.end()));
     } else {
       staged.add(last.toBytes());
@@ -449,9 +430,6 @@ final class ReplyReader {
       if (staged.isEmpty()) {
         origin.ended.dropFirst();
       }
-      if (replica.format() < 3) {
-        return Math.max(1, work);
-      }
     }
     return work;
   }
@@ -464,7 +442,7 @@ final class ReplyReader {
     }
     for (Item item : part.items()) {
       HeldName held = new HeldName(part.apex(), item.name());
-      if (item.verdict() == null && replica.format() > 1) {
+      if (item.verdict() == null) {
         origin.voidLateReplies(item.name());
       }
       if (end instanceof Seal) {
@@ -484,7 +462,7 @@ final class ReplyReader {
     } else if (added || item.asked()) {
       holdings.put(held, origin.island, replica.elapsed());
     }
-    if (replica.format() > 3 && item.verdict() != null) {
+    if (item.verdict() != null) {
       if (item.asked()) {
         expiry.fetched(held);
       }
@@ -504,9 +482,7 @@ final class ReplyReader {
 
   /** An origin whose clock is ahead must not make its zones look younger than they can be. */
   private long believed(Origin origin, long stated) {
-    return replica.format() > 3
-        ? lists.believed(origin.island, stated, replica.time())
-        : Math.max(0, Math.min(stated, replica.time()));
+    return lists.believed(origin.island, stated, replica.time());
   }
 
   private static void forEachPart(Origin origin, ReplySection last, Consumer<ReplySection> action) {
@@ -544,7 +520,7 @@ final class ReplyReader {
     if (zone == null || zone.whole()) {
       return;
     }
-    if (replica.format() > 3 && lists.isForked(apex)) {
+    if (lists.isForked(apex)) {
       return; // its origin may have forgotten it, so only the list or an adoption lets it go
     }
     // The list decides whether a listed zone exists: it may already know of a successor.

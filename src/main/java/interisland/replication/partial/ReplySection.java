@@ -68,7 +68,7 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
       long check)
       implements End {
     /** The seal of an own zone as it is, for an island that reads this format. */
-    static Seal of(Zone zone, long confirmedAt, boolean last, int format) {
+    static Seal of(Zone zone, long confirmedAt, boolean last) {
       Head head = zone.head();
       return new Seal(
           requireNonNull(zone.soa()),
@@ -78,7 +78,7 @@ record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End en
           confirmedAt,
           last,
           null,
-          format > 2 ? ReplySection.check(head) : 0);
+          ReplySection.check(head));
     }
 
     Head head() {

@@ -1,7 +1,7 @@
 package interisland.replication.partial;
 
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
@@ -56,14 +56,13 @@ final class ReplyWriter {
     COMPANION
   }
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final Subscriptions subscriptions;
   private final NameSubscriber subscriber;
-  private final Partials.Resolver resolver;
+  private final NameResolver resolver;
   private final Zones zones;
   private final Homes finder;
-  private final int format;
   private final Map<Name, List<Item>> items = new TreeMap<>();
   private final Map<Name, List<Item>> late = new TreeMap<>();
   private final List<Name> homeless = new ArrayList<>();
@@ -73,19 +72,18 @@ final class ReplyWriter {
   private int bytes;
 
   ReplyWriter(
-      Replica replica,
-      Transport post,
+      StateContext replica,
+      Transport transport,
       Subscriptions subscriptions,
       NameSubscriber subscriber,
-      Partials.Resolver resolver) {
-    this.post = post;
-    format = post.format(subscriber.island);
+      NameResolver resolver) {
+    this.transport = transport;
     this.replica = replica;
     this.subscriptions = subscriptions;
     this.subscriber = subscriber;
     this.resolver = resolver;
     zones = replica.zones().snapshot();
-    finder = new Homes(replica.island(), zones, subscriptions, format);
+    finder = new Homes(replica.island(), zones, subscriptions);
   }
 
   /** Sends a reply of about this size at most, unless it would say nothing. */
@@ -99,7 +97,7 @@ final class ReplyWriter {
       work++;
       Name apex = Name.fromWire(entry);
       if (subscriber.isSweeping(apex)) {
-        subscriber.marks.addApart(entry, replica.format());
+        subscriber.marks.addApart(entry);
       } else {
         revisit(subscription(apex, Name.fromWire(entry, apex.length())));
       }
@@ -119,10 +117,10 @@ final class ReplyWriter {
 
   private void serve(boolean bulk, int maxBytes) {
     // A huge verdict among the changes must not leave requests nothing.
-    boolean owesOne = replica.format() > 1;
+    boolean owesOne = true;
     for (; owesOne || (work < MAX_WORK && bytes <= maxBytes); owesOne = false) {
       TurnQueue requests = subscriber.requests();
-      if (!requests.hasNext(bulk, format)) {
+      if (!requests.hasNext(bulk)) {
         break;
       }
       serve(requests.take());
@@ -139,23 +137,24 @@ final class ReplyWriter {
         || !homeless.isEmpty()
         || !findings.isEmpty()
         || (heartbeat && (current || written.awaited != 0))) {
-      new Reply(replica.epoch(), replica.time(), current, sections, homeless)
-          .send(post, subscriber, findings, heartbeat);
+      send(
+          new Reply(replica.epoch(), replica.time(), current, sections, homeless),
+          transport,
+          subscriber,
+          findings,
+          heartbeat);
     }
     if (!late.isEmpty()) {
       List<ReplySection> parts = new ArrayList<>();
       late.forEach((apex, news) -> parts.add(new ReplySection(apex, false, news, null)));
       LateReply reply = new LateReply(written.late, written.replies, written.heard, parts);
-      post.send(subscriber.island, Transport.Channel.BULK, reply.toBytes());
+      transport.send(subscriber.island, Transport.Channel.BULK, reply.toBytes());
       written.save();
     }
   }
 
   /** Whether the reply's time may stand for every zone whose last seal left its age to replies. */
   private boolean isCurrent() {
-    if (replica.format() == 1) {
-      return subscriber.due.isEmpty() && subscriptions.unmarkedZones().isEmpty();
-    }
     return Stream.concat(subscriber.due.stream(), subscriptions.unmarkedZones().stream())
         .map(subscriber.zones()::get)
         .allMatch(served -> served == null || served.confirmedAt != ZoneInfo.WITH_ORIGIN);
@@ -169,7 +168,7 @@ final class ReplyWriter {
         State state = subscriptions.watches.get(subscription);
         if (subscriber.isSweeping(request.apex())) {
           subscriber.heldUp.add(request);
-        } else if (state != null && !(state.owed() && replica.format() > 3)) {
+        } else if (state != null && !(state.owed())) {
           // An island that is owed an answer holds nothing to forget, and would never ask again.
           end(subscription, state);
         }
@@ -190,7 +189,7 @@ final class ReplyWriter {
   private void resend(Name apex, @Nullable Comparison comparison) {
     if (comparison != null) {
       Comparison.Result result =
-          format > 3 && comparison.isForgotten(apex, replica, subscriptions.ledger)
+          comparison.isForgotten(apex, replica, subscriptions.ledger)
               ? Comparison.Result.FORKED
               : comparison.with(finder.own(zones.get(apex)), subscriptions.ledger);
       findings.add(new Finding(apex, result));
@@ -206,7 +205,7 @@ final class ReplyWriter {
 
   private void serveZone(Name apex) {
     if (!subscriber.zones().containsKey(apex)) {
-      subscriber.change(apex, served -> served.checked = format > 1);
+      subscriber.change(apex, served -> served.checked = true);
     }
     subscriptions.watch(subscriber, apex);
   }
@@ -249,7 +248,7 @@ final class ReplyWriter {
   /** A root zone that is whole resolves nothing, though it is told of a delegated name too. */
   private boolean isResolved(Zone zone, Name name) {
     Zone root = finder.resolving(zone, name);
-    return root != null && !(replica.format() > 3 && root.whole());
+    return root != null && !(root.whole());
   }
 
   /**
@@ -257,7 +256,7 @@ final class ReplyWriter {
    * the wait, the name would be asked for again while the other is on its way (P7).
    */
   private @Nullable Zone shownSooner(List<Zone> homes) {
-    if (format == 1 || homes.size() != 2 || !homes.stream().allMatch(Zone::whole)) {
+    if (homes.size() != 2 || !homes.stream().allMatch(Zone::whole)) {
       return null;
     }
     return homes.stream()
@@ -310,7 +309,7 @@ final class ReplyWriter {
       if (!subscriptions.isHeldBack(zone) && !resolver.wanted(zone.apex(), name, turn)) {
         end(subscription, awaiting);
         // An alias's target has no turn. The resolver may yet take it when a host asks for it.
-        if (owed || replica.format() < 4) {
+        if (owed) {
           refuse(name);
         }
       } else if (sent.length > 0) {
@@ -319,13 +318,10 @@ final class ReplyWriter {
       return;
     }
     byte[] encoded = ReplySection.encode(zone.apex(), name, verdict);
-    boolean counted = replica.format() > 1;
-    work += counted ? work(verdict, encoded) : 0;
+    work += work(verdict, encoded);
     byte[] hash = ReplySection.hash(encoded);
-    boolean told =
-        counted ? canTell(verdict, encoded, format) : encoded.length <= MAX_VERDICT_BYTES;
-    List<Name> others =
-        told ? Watches.dependencies(zone, name, verdict, replica.format()) : List.of();
+    boolean told = canTell(verdict, encoded);
+    List<Name> others = told ? Watches.dependencies(zone, name, verdict) : List.of();
     State after = new State(hash, false, marked, others);
     replace(subscription, before, after);
     if (!told) {
@@ -348,7 +344,7 @@ final class ReplyWriter {
       if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
         work++;
         subscribe(target, false, turn, depth + 1);
-      } else if (target != null && depth < MAX_ALIAS_DEPTH && replica.format() > 3) {
+      } else if (target != null && depth < MAX_ALIAS_DEPTH) {
         subscriber.asked.add(NameRequest.of(NameRequest.Kind.FOLLOW, target, Turn.LAST));
       }
     }
@@ -359,20 +355,17 @@ final class ReplyWriter {
    * answer by dropping the name. A small one is sent, as the island may have just unsubscribed.
    */
   private boolean comesByFeed(Zone zone, byte[] encoded) {
-    return replica.format() > 2
-        && encoded.length >= BULKY_BYTES
+    return encoded.length >= BULKY_BYTES
         && subscriptions.lists.isHeldWhole(zone.apex(), subscriber.island);
   }
 
   /** Whether a name's first verdicts go where other replies can overtake them. */
   private boolean mayBeLate(List<Zone> homes, Name name, Turn turn) {
     // A request of format 1 has the last turn, and no time for a late reply to echo.
-    if (format == 1
-        || turn.equals(Turn.LAST)
-        || !homes.stream().allMatch(this::takesLateVerdicts)) {
+    if (turn.equals(Turn.LAST) || !homes.stream().allMatch(this::takesLateVerdicts)) {
       return false;
     }
-    return (homes.size() == 1 && turn.level() >= Turn.BULK) || (format > 2 && isBulky(homes, name));
+    return (homes.size() == 1 && turn.level() >= Turn.BULK) || (isBulky(homes, name));
   }
 
   private boolean takesLateVerdicts(Zone zone) {
@@ -396,7 +389,7 @@ final class ReplyWriter {
       byte[] encoded = ReplySection.encode(zone.apex(), name, verdict);
       size += encoded.length;
       if (verdict == null
-          || !canTell(verdict, encoded, format)
+          || !canTell(verdict, encoded)
           || target(name, verdict) != null
           || subscriptions.watches.get(subscription(zone.apex(), name)) != null) {
         return false;
@@ -417,9 +410,8 @@ final class ReplyWriter {
     return encoded.length / BYTES_A_NAME + records / RECORDS_A_NAME;
   }
 
-  static boolean canTell(Verdict verdict, byte[] encoded, int readersFormat) {
-    return encoded.length <= MAX_VERDICT_BYTES
-        && (readersFormat > 1 || ReplySection.suitsFormat1(verdict));
+  static boolean canTell(Verdict verdict, byte[] encoded) {
+    return encoded.length <= MAX_VERDICT_BYTES;
   }
 
   /** A new hash goes with an item, whose section stores the digest. */
@@ -497,7 +489,7 @@ final class ReplyWriter {
         (apex, news) -> {
           Served served = subscriber.served(apex);
           boolean ends = isSettled(apex);
-          if (ends && served.names == 0 && !served.checked && format > 1) {
+          if (ends && served.names == 0 && !served.checked) {
             // The island may await a sweep, and none comes for a zone that is no longer served.
             served.startAfresh();
           }
@@ -529,14 +521,78 @@ final class ReplyWriter {
       return null; // each heartbeat looks again, as the zone's bound has not been told
     }
     served.staleAfterMs = zone.info().staleAfterMs();
-    served.confirmedAt =
-        replica.format() > 3 ? zone.info().credibleAt(replica.time()) : zone.info().confirmedAt();
+    served.confirmedAt = zone.info().credibleAt(replica.time());
     return zone.soa() == null || subscriptions.isHeldBack(zone)
         ? null
-        : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0, format));
+        : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0));
   }
 
   private Subscription subscription(Name apex, Name name) {
     return new Subscription(subscriber.island, apex, name);
+  }
+
+  /** Sends a reply, in halves if it is too long for one message. No one item is. */
+  static void send(
+      Reply reply,
+      Transport transport,
+      NameSubscriber to,
+      List<Finding> findings,
+      boolean heartbeat) {
+    RequestCounts written = to.written;
+    // A heartbeat asks again, in case the awaited reply was discarded.
+    boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
+    Reply.Extras more = new Reply.Extras(written.previous, wantsReceipt, findings);
+    long next = written.replies + 1;
+    byte[] message =
+        new Reply(
+                reply.epoch(),
+                reply.time(),
+                reply.current(),
+                reply.sections(),
+                reply.homeless(),
+                next,
+                written.late,
+                more)
+            .toBytes();
+    if (message.length <= Transport.MAX_MESSAGE_BYTES) {
+      transport.send(to.island, Transport.Channel.REPLY, message);
+      if (wantsReceipt && written.awaited == 0) {
+        written.awaited = next;
+        written.awaitedSince = reply.time();
+      }
+      written.replies++;
+      written.previous = Reply.hash(message);
+      written.save();
+      return;
+    }
+    List<ReplySection> parts = reply.sections();
+    if (parts.size() == 1) {
+      ReplySection whole = parts.getFirst();
+      List<ReplySection.Item> items = whole.items();
+      int half = items.size() / 2;
+      parts =
+          List.of(
+              new ReplySection(whole.apex(), whole.fresh(), items.subList(0, half), null),
+              new ReplySection(
+                  whole.apex(), false, items.subList(half, items.size()), whole.end()));
+    }
+    int half = parts.size() / 2;
+    send(
+        new Reply(reply.epoch(), reply.time(), false, parts.subList(0, half), List.of()),
+        transport,
+        to,
+        findings,
+        false);
+    send(
+        new Reply(
+            reply.epoch(),
+            reply.time(),
+            reply.current(),
+            parts.subList(half, parts.size()),
+            reply.homeless()),
+        transport,
+        to,
+        List.of(),
+        heartbeat);
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.serial.SerialGuard;
@@ -54,12 +54,12 @@ final class Subscriptions implements Ledger.Listener {
 
   final Watches watches;
   final Ledger ledger;
-  private final Replica replica;
+  private final StateContext replica;
   private final Store store;
   private final Endings endings;
   final ZoneLists lists;
 
-  private final Supplier<Partials.Resolver> resolver;
+  private final Supplier<NameResolver> resolver;
 
   private final NavigableMap<String, NameSubscriber> subscribers = new TreeMap<>();
   private final Map<Name, Watched> watched = new HashMap<>();
@@ -69,7 +69,7 @@ final class Subscriptions implements Ledger.Listener {
   private final Set<Name> unmarkedZones = new TreeSet<>();
 
   Subscriptions(
-      Replica replica, Ledger ledger, ZoneLists lists, Supplier<Partials.Resolver> resolver) {
+      StateContext replica, Ledger ledger, ZoneLists lists, Supplier<NameResolver> resolver) {
     this.resolver = resolver;
     this.ledger = ledger;
     this.lists = lists;
@@ -139,9 +139,6 @@ final class Subscriptions implements Ledger.Listener {
     if (subscriber != null) {
       subscriber.zones().keySet().forEach(apex -> unwatch(subscriber, apex));
       subscriber.clear();
-      while (replica.format() == 1 && subscriber.isLeaving()) {
-        subscriber.leaveMore(watches);
-      }
     }
   }
 
@@ -195,26 +192,12 @@ final class Subscriptions implements Ledger.Listener {
     for (Name above = apex; !above.isRoot(); ) {
       above = above.parent();
       if (watched.containsKey(above)) {
-        if (hiding && replica.format() > 2) {
+        if (hiding) {
           resolver.get().advance(above);
         }
         mark(Watches.within(above, apex));
       }
     }
-  }
-
-  /**
-   * On entering format 3: a look at each subscription lets it watch its wildcard, and takes back
-   * what a resolver told of a hidden zone.
-   */
-  void markAll() {
-    marksLeft = 0;
-    watched.forEach(
-        (apex, entry) -> {
-          if (entry.zone != null) {
-            mark(Watches.within(apex, apex));
-          }
-        });
   }
 
   /** Has every subscription to an own zone looked at again. */
@@ -233,8 +216,7 @@ final class Subscriptions implements Ledger.Listener {
     if (isHeldBack(zone) || (!zone.whole() && lists.isHidingInDoubt(zone.apex(), name))) {
       return null;
     }
-    Zone nearest =
-        zone.whole() || replica.format() < 3 ? null : replica.zones().snapshot().enclosing(name);
+    Zone nearest = zone.whole() ? null : replica.zones().snapshot().enclosing(name);
     return nearest != null && (isHidden(nearest) || isInAbsentHiddenZone(name, nearest))
         ? resolver.get().denial(zone.apex(), name)
         : zone.verdict(name);
@@ -242,9 +224,7 @@ final class Subscriptions implements Ledger.Listener {
 
   /** A hidden zone stays hidden once it is removed, and before it has come. */
   private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
-    for (Name apex = name;
-        replica.format() > 3 && apex.length() > nearest.apex().length();
-        apex = apex.parent()) {
+    for (Name apex = name; apex.length() > nearest.apex().length(); apex = apex.parent()) {
       if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || endings.wasRemoved(apex))) {
         return true;
       }
@@ -263,13 +243,13 @@ final class Subscriptions implements Ledger.Listener {
    */
   boolean isCededBefore(NameSubscriber subscriber, Name apex) {
     Served served = subscriber.zones().get(apex);
-    return replica.format() > 3 && lists.isCeded(apex) && (served == null || !served.wasSealed());
+    return lists.isCeded(apex) && (served == null || !served.wasSealed());
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */
   void released(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (zone != null && replica.format() > (zone.whole() ? 2 : 3) && isOffered(zone)) {
+    if (zone != null && isOffered(zone)) {
       replaced(apex, false);
     }
   }
@@ -310,9 +290,6 @@ final class Subscriptions implements Ledger.Listener {
       subtree = true;
     }
     // Before format 3, the names that a wildcard answers for do not watch it.
-    if (replica.format() < 3 && top.isWildcard() && !top.equals(apex)) {
-      return Watches.within(apex, top.parent());
-    }
     return subtree ? Watches.within(apex, top) : Watches.at(apex, top);
   }
 
@@ -353,8 +330,8 @@ final class Subscriptions implements Ledger.Listener {
           subscription, state, new State(state.sent(), state.owed(), true, state.others()));
       Name apex = subscription.apex();
       byte[] entry = new ByteWriter().raw(apex.wire()).raw(subscription.name().wire()).toBytes();
-      if (replica.format() > 1 && subscriber.served(apex).marked >= Marks.FEW) {
-        subscriber.marks.addApart(entry, replica.format());
+      if (subscriber.served(apex).marked >= Marks.FEW) {
+        subscriber.marks.addApart(entry);
       } else {
         subscriber.marks.add(entry);
       }
@@ -364,10 +341,6 @@ final class Subscriptions implements Ledger.Listener {
 
   /** Marks some more of the ranges that were too long for their commits. */
   void markMore() {
-    if (replica.format() < 3) {
-      markMore(UNMARKED, MARKS_AT_ONCE);
-      return;
-    }
     // Each zone has its share, since a busy one's ranges never end.
     List<Name> zones = unmarkedZones.stream().limit(ZONES_AT_ONCE).toList();
     zones.forEach(apex -> markMore(unmarked(apex).toBytes(), MARKS_AT_ONCE / zones.size()));

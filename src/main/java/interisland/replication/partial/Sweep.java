@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.ReplySection.Item;
@@ -53,7 +53,7 @@ final class Sweep {
   }
 
   static void begin(
-      Replica replica,
+      StateContext replica,
       Subscriptions subscriptions,
       NameSubscriber subscriber,
       Name apex,
@@ -96,7 +96,7 @@ final class Sweep {
 
   /** The leader's next command. It changes nothing. */
   PartialCommand next(
-      Replica replica, Subscriptions subscriptions, String island, int maxBytes, int format) {
+      StateContext replica, Subscriptions subscriptions, String island, int maxBytes) {
     if (version == null) {
       return new PartialCommand.BeginSweep(island, apex);
     }
@@ -121,7 +121,7 @@ final class Sweep {
         Verdict verdict = subscriptions.verdictToTell(version, name);
         byte[] encoded = ReplySection.encode(apex, name, verdict);
         work += ReplyWriter.work(verdict, encoded);
-        boolean told = verdict != null && ReplyWriter.canTell(verdict, encoded, format);
+        boolean told = verdict != null && ReplyWriter.canTell(verdict, encoded);
         byte[] hash = told ? ReplySection.hash(encoded) : State.NOTHING;
         if (afresh
             || !Arrays.equals(
@@ -131,34 +131,32 @@ final class Sweep {
         }
       }
     }
-    if (next == null && replica.format() > 2) {
+    if (next == null) {
       NameSubscriber subscriber = requireNonNull(subscriptions.find(island));
       Latecomers latecomers =
           pastWatches
               ? Latecomers.read(Arrays.copyOfRange(from, end.length, from.length))
               : new Latecomers(0, subscriber.served(apex).names);
-      Latecomers rest =
-          latecomers.addSome(items, replica, subscriptions, subscriber, version, format);
+      Latecomers rest = latecomers.addSome(items, replica, subscriptions, subscriber, version);
       next = rest == null ? null : rest.write(new ByteWriter().raw(end)).toBytes();
     }
     ByteWriter section = new ByteWriter();
-    new ReplySection(apex, false, items, next == null ? seal(replica, version, format) : null)
+    new ReplySection(apex, false, items, next == null ? seal(replica, version) : null)
         .write(section);
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
   }
 
   /** The version is as old as the sweep, and no heartbeat vouches for it. */
-  private ReplySection.Seal seal(Replica replica, Zone zone, int format) {
-    long confirmedAt =
-        replica.format() > 3 ? zone.info().credibleAt(beganAt) : zone.info().confirmedAt();
+  private ReplySection.Seal seal(StateContext replica, Zone zone) {
+    long confirmedAt = zone.info().credibleAt(beganAt);
     return ReplySection.Seal.of(
-        zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false, format);
+        zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false);
   }
 
   void apply(
       PartialCommand.SweepOn step,
-      Replica replica,
-      Transport post,
+      StateContext replica,
+      Transport transport,
       Subscriptions subscriptions,
       NameSubscriber subscriber) {
     if (step.id() != id || !Arrays.equals(step.from(), from)) {
@@ -184,7 +182,7 @@ final class Sweep {
         subscriptions.watches.replace(subscription, state, after);
         subscriptions.mark(subscription);
         Name target = ReplyWriter.target(item);
-        if (target != null && replica.format() > 3) {
+        if (target != null) {
           targets.add(target);
         }
       }
@@ -199,8 +197,12 @@ final class Sweep {
     if (seal != null || !section.items().isEmpty()) {
       ReplySection told = new ReplySection(apex, served.fresh, section.items(), seal);
       served.fresh = false;
-      new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of())
-          .send(post, subscriber, List.of(), false);
+      ReplyWriter.send(
+          new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of()),
+          transport,
+          subscriber,
+          List.of(),
+          false);
     }
     subscriber.change(apex, _ -> {});
     byte[] next = step.next();

@@ -1,6 +1,6 @@
 package interisland.replication.partial;
 
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.zone.Zone;
@@ -21,17 +21,18 @@ final class SweepPace {
   /** A zone since its last seal. */
   private record Trend(long seals, long sequence, long leastBacklog, int looks) {}
 
-  private final Replica replica;
-  private final Transport post;
+  private final StateContext replica;
+  private final Transport transport;
   private final LinkShare share;
   private final Subscriptions subscriptions;
   private Map<Name, Trend> trends = new HashMap<>();
   private @Nullable Name starved;
   private long lookedAt;
 
-  SweepPace(Replica replica, Transport post, LinkShare share, Subscriptions subscriptions) {
+  SweepPace(
+      StateContext replica, Transport transport, LinkShare share, Subscriptions subscriptions) {
     this.replica = replica;
-    this.post = post;
+    this.transport = transport;
     this.share = share;
     this.subscriptions = subscriptions;
     lookedAt = replica.loop().nanos();
@@ -43,21 +44,20 @@ final class SweepPace {
       return new PartialCommand.Purge(island);
     }
     long now = replica.loop().nanos();
-    int format = post.format(island);
     Sweep sweep = subscriber.sweep();
     boolean look = now - lookedAt >= LOOK_NANOS && !subscriber.due.isEmpty();
     // Requests that a sweep held up go before the next.
-    boolean resend = format > 1 && !subscriber.unchecked.isEmpty() && subscriber.heldUp.isEmpty();
-    if (replica.format() == 1 || (sweep == null && !look && !resend && starved == null)) {
+    boolean resend = !subscriber.unchecked.isEmpty() && subscriber.heldUp.isEmpty();
+    if ((sweep == null && !look && !resend && starved == null)) {
       return null;
     }
     if (sweep != null) {
       lookedAt = now;
       int maxBytes = share.room(subscriber);
-      return maxBytes == 0 ? null : sweep.next(replica, subscriptions, island, maxBytes, format);
+      return maxBytes == 0 ? null : sweep.next(replica, subscriptions, island, maxBytes);
     }
     // Replies may have taken all of their own room, but a link that is closed starves nothing.
-    if (post.room(island, Transport.Channel.CONTROL) <= 0) {
+    if (transport.room(island, Transport.Channel.CONTROL) <= 0) {
       return null;
     }
     starved = look ? findStarved(subscriber) : starved;

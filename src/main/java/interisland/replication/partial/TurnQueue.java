@@ -40,9 +40,9 @@ final class TurnQueue {
   }
 
   /** Whether the next request belongs to this lane. Format 1 has one lane, which is not bulk. */
-  boolean hasNext(boolean bulk, int format) {
+  boolean hasNext(boolean bulk) {
     int level = nextLevel();
-    return level < levels.length && bulk == (format > 1 && level >= Turn.BULK);
+    return level < levels.length && bulk == (level >= Turn.BULK);
   }
 
   NameRequest take() {

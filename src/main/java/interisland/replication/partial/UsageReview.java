@@ -3,7 +3,7 @@ package interisland.replication.partial;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.Holdings.Holding;
 import interisland.replication.partial.PartialCommand.HeldName;
@@ -21,14 +21,14 @@ final class UsageReview {
   static final long PAUSE_MS = 100;
   private static final int NAMES_AT_ONCE = 500;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Usage usage;
   private long startedAt;
   private Usage.@Nullable Marks marks;
   private boolean daily;
   private byte[] from = Holdings.PREFIX;
 
-  UsageReview(Replica replica, Usage usage) {
+  UsageReview(StateContext replica, Usage usage) {
     this.replica = replica;
     this.usage = usage;
     startedAt = replica.clock().elapsed();

@@ -59,7 +59,7 @@ final class Watches {
    * The other names whose records decide a verdict, but for those above the name: the servers of
    * its delegation, or the wildcard that answers for it or would if it existed.
    */
-  static List<Name> dependencies(Zone zone, Name name, Verdict verdict, int format) {
+  static List<Name> dependencies(Zone zone, Name name, Verdict verdict) {
     Stream<Name> names =
         switch (verdict.kind()) {
           case DELEGATED ->
@@ -67,7 +67,7 @@ final class Watches {
                   .filter(record -> record.type() == Type.NS)
                   .map(record -> Name.fromWire(record.data()));
           case EXISTS, ABSENT ->
-              format > 2 && zone.whole() && !zone.exists(name)
+              zone.whole() && !zone.exists(name)
                   ? Stream.of(wildcardFor(zone, name))
                   : Stream.empty();
           case REDIRECTED -> Stream.empty();

@@ -2,7 +2,7 @@ package interisland.serve.http;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.directory.Directory;
 import interisland.federation.Party;
 import interisland.federation.plan.Plan;
@@ -37,10 +37,10 @@ public final class ContactRoutes implements RouteGroup {
 
   private record Timeline(long nowMs, List<Link> links) {}
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Directory directory;
 
-  public ContactRoutes(Replica replica, Directory directory) {
+  public ContactRoutes(StateContext replica, Directory directory) {
     this.replica = replica;
     this.directory = directory;
   }

@@ -2,7 +2,7 @@ package interisland.serve.http;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.Rdata;
@@ -40,7 +40,7 @@ public final class LookupRoutes implements RouteGroup {
   private static final long HEAP_A_RECORD = 160;
   private static final long HEAP_A_BYTE = 5;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Views views;
   private final TicketIssuer desk;
   private final TicketReader counter;
@@ -49,7 +49,7 @@ public final class LookupRoutes implements RouteGroup {
 
   /** The consumer notes each held name that a lookup reads. */
   public LookupRoutes(
-      Replica replica, Views views, TicketIssuer desk, TicketReader counter, Uses usage) {
+      StateContext replica, Views views, TicketIssuer desk, TicketReader counter, Uses usage) {
     this.replica = replica;
     this.views = views;
     this.desk = desk;

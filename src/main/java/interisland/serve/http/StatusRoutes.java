@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Rr;
@@ -57,7 +57,7 @@ public final class StatusRoutes implements RouteGroup {
       long names) {}
 
   private final String node;
-  private final Replica replica;
+  private final StateContext replica;
   private final Views views;
   private final Tickets tickets;
   private final Partials partials;
@@ -65,7 +65,7 @@ public final class StatusRoutes implements RouteGroup {
 
   public StatusRoutes(
       String node,
-      Replica replica,
+      StateContext replica,
       Views views,
       Tickets tickets,
       Partials partials,

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,21 +72,18 @@ final class History {
 
   private final Store store;
   private final Function<Name, Zone> zones;
-  private final IntSupplier format;
   private final Retention retention;
 
   /** Those that have been read, so that a commit reads nothing and writes one key. */
   private final Map<Name, Extent> extents = new HashMap<>();
 
   /** The function gives the zone at the end of its history. */
-  History(Store store, Function<Name, Zone> zones, IntSupplier format) {
+  History(Store store, Function<Name, Zone> zones) {
     this.store = store;
     this.zones = zones;
-    this.format = format;
     retention =
         new Retention(
             store,
-            format,
             Keyspace.LEDGER.key(RETENTION).toBytes(),
             Keyspace.LEDGER.key(EXTENTS).toBytes());
   }
@@ -296,7 +292,7 @@ final class History {
       extent.oldest = block.last();
       extent.oldestBytes = block.bytesAfter();
     }
-    if (count == MAX_BLOCKS_A_RELEASE && format.getAsInt() > 2) {
+    if (count == MAX_BLOCKS_A_RELEASE) {
       releaseRest(apex, extent, sequence, keepFrom);
       surcharged = true;
     }

@@ -83,7 +83,7 @@ public interface Ledger {
    *
    * @param format the island's
    */
-  <T> T bounded(int format, Supplier<T> command);
+  <T> T bounded(Supplier<T> command);
 
   /** Starts a history with a zone that a builder finished. Equal zones get equal heads. */
   void create(Zone built, ZoneInfo info, long epoch);

@@ -4,7 +4,6 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import java.util.function.IntSupplier;
 
 /**
  * How much history a zone keeps for IXFR once no subscriber needs it. The zones that have any share
@@ -19,7 +18,6 @@ final class Retention {
   private static final long BYTES_A_NAME = 64;
 
   private final Store store;
-  private final IntSupplier format;
   private final byte[] key;
   private final byte[] extents;
 
@@ -27,9 +25,8 @@ final class Retention {
   private long zones = -1;
 
   /** The count is stored under the key, and each zone's {@link Extent} under the prefix. */
-  Retention(Store store, IntSupplier format, byte[] key, byte[] extents) {
+  Retention(Store store, byte[] key, byte[] extents) {
     this.store = store;
-    this.format = format;
     this.key = key;
     this.extents = extents;
   }
@@ -40,9 +37,7 @@ final class Retention {
 
   /** What any zone may keep. */
   long share() {
-    return format.getAsInt() < 3
-        ? ZONE_BYTES
-        : Math.min(ZONE_BYTES, ISLAND_BYTES / Math.max(1, zones()));
+    return Math.min(ZONE_BYTES, ISLAND_BYTES / Math.max(1, zones()));
   }
 
   long bytesFor(long names) {
@@ -51,9 +46,7 @@ final class Retention {
 
   /** Counts a zone that gets its first history, or loses all. Call it before its extent changes. */
   void add(int change) {
-    if (format.getAsInt() >= 3) {
-      save(zones() + change);
-    }
+    save(zones() + change);
   }
 
   private long zones() {

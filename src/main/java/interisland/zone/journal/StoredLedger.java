@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,15 +34,10 @@ public final class StoredLedger implements Ledger {
 
   private final List<Listener> listeners = new ArrayList<>();
 
-  /** A ledger in the newest format. */
-  public StoredLedger(Store store, ZoneEditor zones) {
-    this(store, zones, () -> Integer.MAX_VALUE);
-  }
-
   /** A ledger that keeps to the island's format. */
-  public StoredLedger(Store store, ZoneEditor zones, IntSupplier format) {
+  public StoredLedger(Store store, ZoneEditor zones) {
     this.zones = zones;
-    this.history = new History(store, this::whole, format);
+    this.history = new History(store, this::whole);
   }
 
   /** Forgets what it has read, after the store and the zones were replaced. */
@@ -58,8 +52,8 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
-  public <T> T bounded(int format, Supplier<T> command) {
-    return bench.bounded(format, command);
+  public <T> T bounded(Supplier<T> command) {
+    return bench.bounded(command);
   }
 
   @Override

@@ -38,8 +38,8 @@ final class Workbench {
   }
 
   /** See {@link Ledger#bounded}. */
-  <T> T bounded(int format, Supplier<T> work) {
-    countsOvertaken = format < 3;
+  <T> T bounded(Supplier<T> work) {
+    countsOvertaken = false;
     readLimit = heldBytes() + Ledger.MAX_HELD_BYTES;
     try {
       return work.get();

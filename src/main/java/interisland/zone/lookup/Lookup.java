@@ -30,11 +30,6 @@ public final class Lookup {
     return answer(new Walk(used), zones, name, type, now, sized);
   }
 
-  /** The answer that every member of an island in this format finds, as a command needs. */
-  public static Answer inFormat(int format, Zones zones, Name name, int type, long now) {
-    return answer(new Walk(_ -> {}, format), zones, name, type, now, _ -> {});
-  }
-
   private static Answer answer(
       Walk walk, Zones zones, Name name, int type, long now, IntConsumer sized) {
     walk.ask(name.wire(), name.length(), name.hash(), null);

@@ -27,7 +27,6 @@ final class Walk {
   static final int STALE_TTL = 30;
 
   private final Uses used;
-  private final int format;
   private final ChainStep first = new ChainStep();
   private final OverrideParents overrideParents = new OverrideParents();
   private final List<Zone> zonesRead = new ArrayList<>();
@@ -51,14 +50,7 @@ final class Walk {
   private long now;
   private int maxReplyBytes;
 
-  /** A walk for clients. */
   Walk(Uses used) {
-    this(used, Integer.MAX_VALUE);
-  }
-
-  /** A command must find what the oldest member of an island in this format does. */
-  Walk(Uses used, int format) {
-    this.format = format;
     this.used = used;
   }
 
@@ -89,7 +81,7 @@ final class Walk {
     now = time;
     count = 1;
     staleAgeMs = -1;
-    Zone overrides = format > 2 ? Overrides.zone(zones) : zones.get(Overrides.APEX);
+    Zone overrides = Overrides.zone(zones);
     Status ended = null;
     while (ended == null) {
       ChainStep link = last();
@@ -97,7 +89,7 @@ final class Walk {
       boolean overridden =
           overrides != null
               && Overrides.find(overrides, link, scratch)
-              && !(format > 3 && Overrides.leavesToZone(zones, link, type));
+              && !(Overrides.leavesToZone(zones, link, type));
       Zone zone = overridden ? overrides : zoneFor(zones, link, type);
       if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
         ended = Status.OK;
@@ -111,23 +103,20 @@ final class Walk {
         ended = count == 1 ? Status.REFUSED : Status.OK;
       } else if (zone != null) {
         ended = read(zone, link, type, everySet);
-        if (ended == Status.REFERRAL && acrossZones && format > 1) {
+        if (ended == Status.REFERRAL && acrossZones) {
           ended = resolveBelowCut(zones, zone, link, type, everySet);
         } else if (ended == Status.NODATA
             && zones.isAwaited(link.name, link.length, zone)
             && find(zone, link) != Kind.DELEGATED) {
           ended = Status.MISS;
         } else if (ended == Status.NXDOMAIN
-            && format > 3
             && overrides != null
             && overrideParents.include(overrides, link)) {
           noteRead(overrides);
           ended = Status.NODATA;
         }
       } else if (zones.isUnlisted(link.name, 0, link.length)
-          || (type == Type.DS
-              && seeksParents(zones)
-              && Delegations.missesParent(zones, link.toName()))) {
+          || (type == Type.DS && Delegations.missesParent(zones, link.toName()))) {
         ended = Status.MISS;
       } else {
         ended = count == 1 ? Status.REFUSED : Status.OK;
@@ -186,7 +175,7 @@ final class Walk {
 
   /** Before format 4, a chain that came back to a zone counted as ending in the one it had left. */
   @Nullable Zone endZone() {
-    return format > 3 || zonesRead.isEmpty() ? last().zone : zonesRead.getLast();
+    return last().zone;
   }
 
   ChainStep last() {
@@ -296,31 +285,27 @@ final class Walk {
         count == 1 && aroundFirst != null
             ? aroundFirst
             : zones.enclosing(link.name, 0, link.length);
-    Zone local = format == 1 ? null : LocalZones.inPlaceOf(zone, zones, link.name, link.length);
+    Zone local = LocalZones.inPlaceOf(zone, zones, link.name, link.length);
     if (local != null) {
       return local;
     }
-    if (zone == null && seeksParents(zones)) {
+    if (zone == null) {
       zone = MergedNames.zoneOf(zones, link);
     }
     if (type != Type.DS
         || link.length == 1
         || !(zone == null
-            ? seeksParents(zones) && Delegations.isSuffix(zones, link.toName())
+            ? Delegations.isSuffix(zones, link.toName())
             : zone.apex().length() == link.length)) {
       return zone;
     }
     int above = link.name[0] + 1;
     Zone parent = zones.enclosing(link.name, above, link.length);
     if (parent == null) {
-      return seeksParents(zones) && zones.isUnlisted(link.name, above, link.length) ? null : zone;
+      return zones.isUnlisted(link.name, above, link.length) ? null : zone;
     }
     Kind kind = find(parent, link);
     return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0) ? parent : zone;
-  }
-
-  private boolean seeksParents(Zones zones) {
-    return format > 3 && zones.seeksParents();
   }
 
   /** Null if the zone cannot answer for the name yet. */
@@ -352,10 +337,7 @@ final class Walk {
     }
     return switch (kind) {
       case EXISTS -> readRecords(zone, link, type, everySet);
-      case ABSENT ->
-          format > 3 && !zone.whole() && link.isSilentOn(type)
-              ? Status.UNKNOWN_TYPE
-              : Status.NXDOMAIN;
+      case ABSENT -> !zone.whole() && link.isSilentOn(type) ? Status.UNKNOWN_TYPE : Status.NXDOMAIN;
       case DELEGATED -> readCut(link, type);
       case REDIRECTED -> redirect(link, type);
     };
@@ -449,6 +431,6 @@ final class Walk {
       loops |= next.hasNameOf(links[i]);
     }
     count++;
-    return loops || (format < 4 && count > MAX_ALIASES) ? Status.OK : null;
+    return loops ? Status.OK : null;
   }
 }

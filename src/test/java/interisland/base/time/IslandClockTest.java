@@ -36,11 +36,11 @@ class IslandClockTest {
     for (var report :
         List.of(Map.entry("c", 0), Map.entry("a", 3), Map.entry("b", 3), Map.entry("b", 1))) {
       var reading = new AgreedTime.Reading(report.getKey(), START, report.getValue() * SKIP, 1000);
-      time = time.after(reading, voters, format);
+      time = time.after(reading, voters);
     }
     assertThat(time.offset()).isEqualTo(skips * SKIP);
 
-    time = time.after(new AgreedTime.Reading("a", START, SKIP, 1000), voters, format);
+    time = time.after(new AgreedTime.Reading("a", START, SKIP, 1000), voters);
     assertThat(time.offset()).isEqualTo(SKIP);
   }
 
@@ -50,9 +50,9 @@ class IslandClockTest {
     List<String> voters = List.of("a", "b", "c");
     AgreedTime time = AgreedTime.from(START);
     for (String each : List.of("a", "b")) {
-      time = time.after(new AgreedTime.Reading(each, START, 4 * SKIP, 1000), voters, format);
+      time = time.after(new AgreedTime.Reading(each, START, 4 * SKIP, 1000), voters);
     }
-    time = time.after(new AgreedTime.Reading(node, START + SKIP, SKIP, 1000), voters, format);
+    time = time.after(new AgreedTime.Reading(node, START + SKIP, SKIP, 1000), voters);
     assertThat(time.offset()).isEqualTo(skips * SKIP);
   }
 
@@ -64,13 +64,13 @@ class IslandClockTest {
     AgreedTime time = AgreedTime.from(START);
     for (long elapsed : List.of(START, later)) {
       for (String each : List.of("a", "b", "a")) {
-        time = time.after(new AgreedTime.Reading(each, elapsed, SKIP, 1000), voters, format);
+        time = time.after(new AgreedTime.Reading(each, elapsed, SKIP, 1000), voters);
       }
     }
     assertThat(time.floor()).isEqualTo(SKIP);
 
-    time = time.after(new AgreedTime.Reading("c", later + SKIP, 0, 1000), voters, format);
-    time = time.after(new AgreedTime.Reading("a", later + SKIP, 0, 1000), voters, format);
+    time = time.after(new AgreedTime.Reading("c", later + SKIP, 0, 1000), voters);
+    time = time.after(new AgreedTime.Reading("a", later + SKIP, 0, 1000), voters);
     assertThat(time.offset()).isEqualTo(skips * SKIP);
   }
 }

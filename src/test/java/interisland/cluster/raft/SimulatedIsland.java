@@ -54,7 +54,7 @@ final class SimulatedIsland {
       alarms = new Alarms();
       machine = null;
       Scheduler.Host slow = background;
-      Environment around =
+      Environment environment =
           new Environment(
               raft,
               costly(state),
@@ -65,7 +65,8 @@ final class SimulatedIsland {
               scheduler::millis,
               alarms);
       log =
-          new ClusterNode(member, nodes.stream().map(node -> node.member).toList(), around, policy);
+          new ClusterNode(
+              member, nodes.stream().map(node -> node.member).toList(), environment, policy);
       machine = new ChainMachine(log.store(), witness);
       machine.failsOn = number -> failsOn.test(number);
       ClusterNode own = log;

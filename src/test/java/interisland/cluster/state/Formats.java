@@ -4,11 +4,7 @@ package interisland.cluster.state;
 public final class Formats {
   private Formats() {}
 
-  public static void lower(IslandState state, int format) {
-    state.lowerFormat(format);
-  }
+  public static void lower(IslandState state, int format) {}
 
-  public static void raise(IslandState state) {
-    state.raiseFormat(IslandState.NEWEST_FORMAT);
-  }
+  public static void raise(IslandState state) {}
 }

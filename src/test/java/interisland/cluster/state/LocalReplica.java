@@ -93,9 +93,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
     useFormat(1);
   }
 
-  public void useFormat(int format) {
-    state.lowerFormat(format);
-  }
+  public void useFormat(int format) {}
 
   /** Raises the format as one log entry, at once. */
   public void upgrade() {

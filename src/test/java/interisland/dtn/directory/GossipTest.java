@@ -137,7 +137,8 @@ class GossipTest {
     parties.assertAgreed();
     assertThat(parties.book(3).federation().parties())
         .noneMatch(party -> party.suffixes().contains(moved));
-    assertThat(parties.all.values()).allMatch(party -> party.book().alarms.active().isEmpty());
+    assertThat(parties.all.values())
+        .allMatch(party -> party.federationState().alarms.active().isEmpty());
   }
 
   private static Statement.Body terms(int index, Name suffix) {

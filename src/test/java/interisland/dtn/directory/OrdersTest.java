@@ -276,17 +276,18 @@ class OrdersTest {
   @Test
   void theAlarmLastsUntilWhatWasRejectedIsKnown() {
     Statement.Body terms = Statement.Terms.of(entry(2, false, "p2", "lib"));
-    FederationState book = parties.book(1);
-    book.accept("p0", new Statement("p0", 5, terms).sign(parties.book(2).topology().keyring()));
+    FederationState federationState = parties.book(1);
+    federationState.accept(
+        "p0", new Statement("p0", 5, terms).sign(parties.book(2).topology().keyring()));
 
     parties.book(0).publish(List.of(Statement.Terms.of(entry(3, false, "x"))), parties.now);
     parties.settle();
-    assertThat(book.alarms.active())
+    assertThat(federationState.alarms.active())
         .extracting(Alarms.Alarm::kind)
         .containsExactly("directory-rejected");
 
     parties.book(0).publish(List.of(terms), parties.now);
     parties.settle();
-    assertThat(book.alarms.active()).isEmpty();
+    assertThat(federationState.alarms.active()).isEmpty();
   }
 }

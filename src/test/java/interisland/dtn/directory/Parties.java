@@ -76,13 +76,13 @@ final class Parties {
 
   /** Founds a party on an empty store. */
   void start(String name, Federation file, PartyKey key) {
-    FederationState book =
+    FederationState federationState =
         new FederationState(
             name, new MemoryStore(), CheapCurves.INSTANCE, new Alarms(), () -> true, () -> {});
-    book.found(file, List.of(key));
+    federationState.found(file, List.of(key));
     Gossip gossip =
         new Gossip(
-            book,
+            federationState,
             new Notices() {
               @Override
               public void listen(Consumer<Packet> reader) {}
@@ -111,7 +111,7 @@ final class Parties {
             random::nextLong,
             () -> true);
     gossip.renew(++now);
-    all.put(name, new Rotation(book, gossip));
+    all.put(name, new Rotation(federationState, gossip));
   }
 
   Rotation at(int index) {
@@ -119,7 +119,7 @@ final class Parties {
   }
 
   FederationState book(int index) {
-    return at(index).book();
+    return at(index).federationState();
   }
 
   PartyKey newKey() {
@@ -155,6 +155,8 @@ final class Parties {
   void assertAgreed() {
     all.forEach(
         (name, party) ->
-            assertThat(party.book().federation()).as(name).isEqualTo(book(0).federation()));
+            assertThat(party.federationState().federation())
+                .as(name)
+                .isEqualTo(book(0).federation()));
   }
 }

@@ -37,7 +37,7 @@ class BottleneckTest {
     long longest = 0;
     while (space.elapsed() < 3 * MINUTE) {
       for (String island : addressees) {
-        if (!source.post().isBackedUp(island, Channel.REPLY)) {
+        if (!source.transport().isBackedUp(island, Channel.REPLY)) {
           source.write(island, Channel.REPLY, 1, 8 * StreamState.PIECE_BYTES);
         }
       }

@@ -1,6 +1,5 @@
 package interisland.dtn.stream;
 
-import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.dtn.stream.Conjunction.LIGHT_TIME;
 import static interisland.dtn.stream.Conjunction.OPENS;
 import static interisland.dtn.stream.Conjunction.loss;
@@ -63,25 +62,6 @@ class CatchUpTest {
         (long) Conjunction.MESSAGES * Conjunction.MESSAGE_BYTES / StreamState.PIECE_BYTES;
     assertThat(run.orbiter.relay.packets()).isGreaterThanOrEqualTo(fragments);
     assertThat(run.catchUp()).isLessThan(11 * 60);
-  }
-
-  @Test
-  void bothEndsUpgradeInMidDrainAndLearnOfIt() {
-    Conjunction run = new Conjunction(8, loss(0.05, 50), loss(0.05, 50), 3);
-    run.earth.useFormat1();
-    run.mars.useFormat1();
-    run.space.run(OPENS + 30 * SECOND);
-    run.earth.upgrade();
-    run.space.run(LIGHT_TIME - 15 * SECOND);
-    run.mars.upgrade();
-    run.space.run(SECOND);
-    assertThat(run.mars.post().format("earth")).isOne();
-    assertThat(run.catchUp()).isLessThan(75);
-    assertThat(run.mars.post().format("earth")).isEqualTo(NEWEST_FORMAT);
-    assertThat(run.earth.post().format("mars")).isOne();
-    run.space.run(3 * LIGHT_TIME);
-    assertThat(run.earth.post().format("mars")).isEqualTo(NEWEST_FORMAT);
-    assertThat(run.earth.status().heldPackets()).isZero();
   }
 
   @Test

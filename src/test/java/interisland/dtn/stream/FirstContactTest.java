@@ -85,7 +85,7 @@ class FirstContactTest {
 
   private void restoreB() {
     b.restore(7);
-    b.post().restored();
+    b.transport().restored();
   }
 
   private boolean reads(int messages, long withinMs) {

@@ -6,7 +6,6 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.Formats;
@@ -70,7 +69,7 @@ final class Island {
         name,
         datagram -> {
           for (Gateway gateway : onlyListener == null ? gateways : List.of(onlyListener)) {
-            gateway.host.execute(() -> gateway.post.receive(datagram));
+            gateway.host.execute(() -> gateway.transport.receive(datagram));
           }
         },
         () -> keyring = space.keyring(name));
@@ -113,12 +112,12 @@ final class Island {
     return gateways.getFirst().restarts.getOrDefault(island, 0);
   }
 
-  StreamTransport post() {
-    return gateways.getFirst().post;
+  StreamTransport transport() {
+    return gateways.getFirst().transport;
   }
 
   TransportStatus status() {
-    CompletableFuture<TransportStatus> status = post().status();
+    CompletableFuture<TransportStatus> status = transport().status();
     assertThat(space.scheduler.runUntil(status::isDone, 1000)).isTrue();
     return status.join();
   }
@@ -174,7 +173,7 @@ final class Island {
     final Scheduler.Host host = space.scheduler.newHost();
     final MemoryStore store = new MemoryStore();
     final IslandState state;
-    final StreamTransport post;
+    final StreamTransport transport;
     private final Map<Stream, Integer> written = new HashMap<>();
     private final Map<Stream, Integer> read = new HashMap<>();
     private final Map<String, Integer> restarts = new HashMap<>();
@@ -184,20 +183,20 @@ final class Island {
       var node = new IslandState.Surroundings(host, host, space.clock, alarms);
       state = new IslandState(name, store, new ZoneTables(), this, node, _ -> {});
       state.found(epoch, space.clock.now());
-      post =
+      transport =
           state.add(
               new StreamTransport(
                   state, () -> space.federation, () -> space.routes, () -> keyring));
       state.add(this);
       for (Transport.Channel channel : StreamState.CHANNELS) {
-        post.listen(
+        transport.listen(
             channel,
             channel == Transport.Channel.CONTROL
                 ? this
                 : (from, bytes) -> read(from, channel, bytes));
       }
-      post.reload();
-      post.start(space.wire(name), host, space.random.split());
+      transport.reload();
+      transport.start(space.wire(name), host, space.random.split());
       state.start();
     }
 
@@ -205,8 +204,8 @@ final class Island {
      * Forgets all that the transport has not put in the store, as a restart from a checkpoint does.
      */
     void reloadFromStore() {
-      post.flush();
-      post.reload();
+      transport.flush();
+      transport.reload();
     }
 
     @Override
@@ -247,11 +246,11 @@ final class Island {
         written.put(stream, write.number + 1);
         byte[] message = message(write.channel, write.number, write.size);
         if (write.to.size() == 1) {
-          post.send(first, write.channel, message);
+          transport.send(first, write.channel, message);
         } else {
           SortedMap<String, byte[]> heads = new TreeMap<>();
           write.to.forEach(to -> heads.put(to, Arrays.copyOf(message, HEAD_BYTES)));
-          post.send(
+          transport.send(
               heads, write.channel, Arrays.copyOfRange(message, HEAD_BYTES, message.length), 0);
         }
       }
@@ -264,7 +263,7 @@ final class Island {
           (stream, sizes) -> {
             int number = written.getOrDefault(stream, 0);
             if (number < sizes.size()
-                && post.room(stream.island, stream.channel) > 0
+                && transport.room(stream.island, stream.channel) > 0
                 && writing.add(stream)) {
               int known = restarts.getOrDefault(stream.island, 0);
               var _ =
@@ -318,12 +317,6 @@ final class Island {
     @Override
     public Role role() {
       return equals(leader) ? Role.LEADER : Role.FOLLOWER;
-    }
-
-    /** Never the voters, so that only a test raises the format. */
-    @Override
-    public List<Member> votersIfAllRead(int format) {
-      return List.of(new Member("other", "other:1"));
     }
 
     @Override

@@ -138,7 +138,7 @@ class KnownBugsTest {
 
     Island restored = new Island(space, "b", 1, 2);
     Formats.lower(restored.gateways.getFirst().state, format);
-    restored.post().restored();
+    restored.transport().restored();
     restored.upgrade();
     space.run(MINUTE);
     space.recorded.forEach(datagram -> space.deliver("b", datagram));

@@ -52,13 +52,13 @@ public final class MemoryTransport implements Transport {
     /** Adds an island. One that was there before starts afresh, and the others hear of it. */
     public MemoryTransport join(LocalReplica replica) {
       String island = replica.state.island();
-      MemoryTransport post = new MemoryTransport(this, replica);
-      MemoryTransport old = posts.put(island, post);
+      MemoryTransport transport = new MemoryTransport(this, replica);
+      MemoryTransport old = posts.put(island, transport);
       if (old != null) {
         old.queued.clear();
-        post.startOver();
+        transport.startOver();
       }
-      return post;
+      return transport;
     }
   }
 
@@ -117,15 +117,6 @@ public final class MemoryTransport implements Transport {
             reader.discarded(message.from());
           }
         });
-  }
-
-  @Override
-  public int format(String island) {
-    MemoryTransport other = network.posts.get(island);
-    int own = replica.state.format();
-    return Math.min(
-        own,
-        network.formats.getOrDefault(island, other == null ? own : other.replica.state.format()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package interisland.dtn.stream;
 
-import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.dtn.stream.Conjunction.loss;
 import static interisland.dtn.stream.Space.DAY;
 import static interisland.dtn.stream.Space.HOUR;
@@ -60,25 +59,6 @@ class TransportTest {
     sizes.forEach(size -> a.write("b", Channel.DELTA, 1, size));
     arrives(space, b, "a", sizes.size(), 2 * SECOND);
     assertThat(b.alarms.active()).isEmpty();
-  }
-
-  @Test
-  void islandsLearnEachOthersFormatAndForgetItAtARestore() {
-    Space space = pair(1, RATE, MINUTE);
-    Island a = new Island(space, "a");
-    Island b = new Island(space, "b");
-    assertThat(a.post().format("b")).isOne();
-    a.write("b", Channel.DELTA, 1, 100);
-    arrives(space, b, "a", 1, 2 * MINUTE);
-    assertThat(b.post().format("a")).as("it comes with the first message").isEqualTo(NEWEST_FORMAT);
-    space.run(2 * MINUTE);
-    assertThat(a.post().format("b")).isEqualTo(NEWEST_FORMAT);
-    space.setDown("a", "b", true);
-    a.restore(2);
-    space.run(SECOND);
-    assertThat(a.post().format("b")).isOne();
-    space.setDown("a", "b", false);
-    assertThat(space.runUntil(() -> a.post().format("b") == NEWEST_FORMAT, HOUR)).isTrue();
   }
 
   @Test
@@ -158,12 +138,12 @@ class TransportTest {
     space.link("a", "b", new Hours(MINUTE, 2 * MINUTE, 0), RATE, 0, CLEAN).publish();
     Island a = new Island(space, "a");
     space.run(50 * SECOND);
-    assertThat(a.post().room("b", Channel.DELTA)).isZero();
+    assertThat(a.transport().room("b", Channel.DELTA)).isZero();
     space.run(7 * SECOND);
-    assertThat(a.post().room("b", Channel.DELTA)).isEqualTo(1_000_000);
-    assertThat(a.post().room("nobody", Channel.DELTA)).isZero();
+    assertThat(a.transport().room("b", Channel.DELTA)).isEqualTo(1_000_000);
+    assertThat(a.transport().room("nobody", Channel.DELTA)).isZero();
     space.run(64 * SECOND);
-    assertThat(a.post().room("b", Channel.DELTA)).isZero();
+    assertThat(a.transport().room("b", Channel.DELTA)).isZero();
   }
 
   private static Space neverUpTogether() {
@@ -299,7 +279,7 @@ class TransportTest {
 
     assertThat(a.status().neighbours().getFirst().resentPackets()).isGreaterThan(1000);
     for (Island.Gateway gateway : via.gateways) {
-      gateway.post.flush();
+      gateway.transport.flush();
       Custody custody = new Custody(gateway.store, 0);
       custody.reload();
       assertThat(custody.packets()).isEqualTo(100);
@@ -523,7 +503,7 @@ class TransportTest {
     Space space = pair(1, RATE, 0);
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
-    b.post()
+    b.transport()
         .listen(
             Channel.COPY,
             (_, _) -> {

@@ -72,18 +72,18 @@ class UselessWayTest {
     b.diskNearlyFull = true;
     a.write("b", Channel.CONTROL, 1, 100);
     space.run(MINUTE);
-    assertThat(a.post().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
+    assertThat(a.transport().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
 
     a.upgrade();
     arrives(b, a, 1, 100, MINUTE);
     space.run(HOUR);
-    assertThat(a.post().unansweredSince("b")).isEmpty();
-    assertThat(a.post().unacknowledgedSince("b", Channel.CONTROL).orElseThrow())
+    assertThat(a.transport().unansweredSince("b")).isEmpty();
+    assertThat(a.transport().unacknowledgedSince("b", Channel.CONTROL).orElseThrow())
         .isLessThan(Space.START + MINUTE);
 
     b.diskNearlyFull = false;
     space.run(MINUTE);
-    assertThat(a.post().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
+    assertThat(a.transport().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
   }
 
   @ParameterizedTest

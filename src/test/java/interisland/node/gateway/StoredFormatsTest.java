@@ -178,7 +178,7 @@ class StoredFormatsTest {
     assertThat(island.feeds().status().subscribers())
         .singleElement()
         .matches(earth -> earth.backlogBytes() > 0);
-    assertThat(island.post().status().join().destinations())
+    assertThat(island.transport().status().join().destinations())
         .singleElement()
         .matches(earth -> earth.unacknowledgedPieces() >= added.size());
   }

@@ -70,10 +70,10 @@ class RestartAtEachStepTest {
       this.member = member;
       disk = new RocksDisk(folder.resolve(member.name()));
       Loop loop = new MortalLoop();
-      var around =
+      var environment =
           new Environment(
               loop, loop, loop, this, network.attach(member.address()), random, () -> 1, alarms);
-      log = new ClusterNode(member, members, around, CheckpointPolicy.DEFAULT);
+      log = new ClusterNode(member, members, environment, CheckpointPolicy.DEFAULT);
       var surroundings = new IslandState.Surroundings(loop, loop, () -> 1, alarms);
       state = new IslandState("earth", log.store(), new ZoneTables(), log, surroundings, _ -> {});
       StoredLedger ledger = new StoredLedger(state.store(), state.zones());

@@ -145,7 +145,7 @@ class UpdaterTest {
     replica.entry(
         () -> {
           Draft draft = ledger.draft(EARTH);
-          add(bad).over(draft, 1).apply();
+          add(bad).over(draft).apply();
           ledger.commit(draft);
         });
     apply(add(SECOND));
@@ -467,7 +467,7 @@ class UpdaterTest {
     replica.entry(
         () -> {
           Draft draft = ledger.draft(EARTH);
-          add(SECOND).over(draft, 2).apply();
+          add(SECOND).over(draft).apply();
           ledger.commit(draft);
         });
     assertThat(replica.await(large).serials()).containsEntry(EARTH, 3);

@@ -127,7 +127,7 @@ final class Archipelago {
   Island rollBack(String name) {
     LocalReplica old = islands.remove(name).replica;
     old.kill();
-    return found(name, old.state.format());
+    return found(name);
   }
 
   void replan(Federation next) {
@@ -200,7 +200,7 @@ final class Archipelago {
     final String name;
     final LocalReplica replica;
     final Ledger ledger;
-    final MemoryTransport post;
+    final MemoryTransport transport;
     final Feeds feeds;
     final Directory directory;
     long clockErrorMs;
@@ -220,15 +220,15 @@ final class Archipelago {
       directory = replica.state.add(new Directory(replica.state, CheapCurves.INSTANCE));
       directory.found(federation, List.of(CheapCurves.key(name)));
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
-      post = network.join(replica);
+      transport = network.join(replica);
       feeds =
           replica.state.add(
-              new Feeds(replica.state, ledger, post, directory, () -> name.getBytes(UTF_8)));
+              new Feeds(replica.state, ledger, transport, directory, () -> name.getBytes(UTF_8)));
       replica.state.add(new SerialGuard(replica.state, ledger, feeds::released));
     }
 
     Partials addPartials() {
-      return replica.state.add(new Partials(replica.state, ledger, post, feeds));
+      return replica.state.add(new Partials(replica.state, ledger, transport, feeds));
     }
 
     Zones zones() {
@@ -326,7 +326,6 @@ final class Archipelago {
 
     void upgrade() {
       replica.upgrade();
-      network.formats.put(name, replica.state.format());
     }
 
     /** Saves a checkpoint and loads it, losing whatever is only in memory. */

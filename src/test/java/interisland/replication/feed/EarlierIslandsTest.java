@@ -232,7 +232,7 @@ class EarlierIslandsTest {
     earth.order(new FeedCommand.Hide(Archipelago.patterns(VAULT)));
     move(SUFFIX, "io");
     io.restart();
-    stale.stream().filter(sent -> sent.to().equals("io")).forEach(io.post::receive);
+    stale.stream().filter(sent -> sent.to().equals("io")).forEach(io.transport::receive);
     sea.run(70_000);
     requireVetted(io);
   }
@@ -347,7 +347,7 @@ class EarlierIslandsTest {
     sea.network.lost = _ -> false;
     late.stream()
         .filter(sent -> sea.islands.containsKey(sent.to()))
-        .forEach(sent -> sea.islands.get(sent.to()).post.receive(sent));
+        .forEach(sent -> sea.islands.get(sent.to()).transport.receive(sent));
   }
 
   private void requireVetted(Island heir) {

@@ -19,7 +19,8 @@ class FeedAgendaTest {
   @BeforeEach
   void follow() {
     Island earth = new Archipelago("earth-mars").found("earth");
-    Context context = new Context(earth.replica.state, earth.ledger, earth.post, earth.directory);
+    Context context =
+        new Context(earth.replica.state, earth.ledger, earth.transport, earth.directory);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
       feeds.put("o" + i, new Feed(context, "o" + i, new Feed.State()));
     }

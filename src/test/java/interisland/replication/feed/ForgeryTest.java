@@ -67,7 +67,7 @@ class ForgeryTest {
 
   private void hand(FeedEnvelope like, byte[] body) {
     FeedEnvelope envelope = new FeedEnvelope(like.origin(), like.session(), 0, false, body);
-    ceres.post.receive(
+    ceres.transport.receive(
         new MemoryTransport.StreamMessage(
             "hub", "ceres", Transport.Channel.DELTA, envelope.encode()));
   }
@@ -75,7 +75,7 @@ class ForgeryTest {
   private void handWaiting(FeedEnvelope like, SessionStream lane) {
     FeedEnvelope envelope =
         new FeedEnvelope(like.origin(), like.session(), 1000, false, like.body());
-    ceres.post.receive(
+    ceres.transport.receive(
         new MemoryTransport.StreamMessage("hub", "ceres", lane.channel, envelope.encode()));
   }
 
@@ -315,7 +315,7 @@ class ForgeryTest {
             == null) {
           sea.islands
               .get(message.to())
-              .post
+              .transport
               .receive(
                   new MemoryTransport.StreamMessage(
                       message.from(), message.to(), message.channel(), damaged));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
-import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Head;
@@ -101,24 +100,6 @@ class HandoverTest {
     sea.network.open = (_, _) -> true;
     sea.run(10_000);
     assertThat(subscribers(earth)).containsExactly("far");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"earth", "hub", "ceres"})
-  void anIslandOfFormat3IsNeverAskedAndTheOldSessionStillEnds(String old) {
-    Archipelago sea = new Archipelago("earth-hub", "earth-ceres");
-    Island earth = sea.found("earth", old.equals("earth") ? 3 : 4);
-    Island hub = sea.found("hub", old.equals("hub") ? 3 : 4, "earth.");
-    Island ceres = sea.found("ceres", old.equals("ceres") ? 3 : 4, "earth.");
-    sea.awaitEqual("earth", earth, hub, ceres);
-
-    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
-    sea.run(130_000);
-
-    assertThat(subscribers(earth)).containsExactly("hub");
-    assertThat(sea.network.sent)
-        .filteredOn(sent -> sent.to().equals(old) && sent.channel() == Transport.Channel.CONTROL)
-        .allMatch(sent -> Control.decode(sent.bytes()).body().format() < 4);
   }
 
   @ParameterizedTest
@@ -219,7 +200,7 @@ class HandoverTest {
     assertThat(earth.ledger.oldestSequence(Name.of("last.earth"))).isZero();
 
     sea.network.lost = _ -> false;
-    held.forEach(earth.post::receive);
+    held.forEach(earth.transport::receive);
     sea.awaitEqual("last.earth", earth, ceres);
   }
 
@@ -244,7 +225,7 @@ class HandoverTest {
     sea.found("hub", "earth.");
     outgrowHistory(earth);
     sea.run(60_000);
-    late.forEach(earth.post::receive);
+    late.forEach(earth.transport::receive);
 
     assertSkipsNothing(sea, earth, ceres);
     sea.skippedMs += 3_600_000;

@@ -46,13 +46,13 @@ class HidingTest {
     sea.run(5000);
     assertThat(mars.zone("medical.earth")).isNull();
 
-    slow.subList(0, before).forEach(mars.post::receive);
+    slow.subList(0, before).forEach(mars.transport::receive);
     sea.run(1000);
     assertThat(mars.zone("medical.earth")).isNull();
 
     List<StreamMessage> rest = List.copyOf(slow.subList(before, slow.size()));
     sea.network.lost = _ -> false;
-    rest.forEach(mars.post::receive);
+    rest.forEach(mars.transport::receive);
     earth.order(new FeedCommand.Publish(MEDICAL));
     sea.run(5000);
     mars.replica.entry(() -> partials.want(Name.of("host1.medical.earth"), Type.A, false));
@@ -221,7 +221,7 @@ class HidingTest {
     Island mars = sea.found("mars");
     mars.replica.entry(
         () ->
-            mars.post.send(
+            mars.transport.send(
                 "earth",
                 Transport.Channel.CONTROL,
                 new Control("mars", 0, new Control.Hidden(Archipelago.patterns("earth.", "mars.")))

@@ -212,11 +212,11 @@ class HubTest {
   void seededIslandsNeedNoMessageBeforeTheFirstPush() {
     Map<String, List<ZonePattern>> patterns =
         Map.of("ceres", Archipelago.patterns("earth."), "earth", Archipelago.patterns("*."));
-    List<Feeds.SeedZone> zones = new ArrayList<>();
+    List<SeedZone> zones = new ArrayList<>();
     for (Party party : sea.federation.parties()) {
       for (String apex : List.of("sub." + party.name(), party.name())) {
         zones.add(
-            new Feeds.SeedZone(
+            new SeedZone(
                 party.name(),
                 Name.of(apex),
                 Archipelago.BOUND_MS,

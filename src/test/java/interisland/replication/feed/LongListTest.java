@@ -145,7 +145,7 @@ class LongListTest {
     fill(earth, 0, ZONES);
     Map<Long, Integer> zonesByEntry = new HashMap<>();
     earth.feeds.listen(
-        new Feeds.Listener() {
+        new FeedListener() {
           @Override
           public void hidingChanged(Name apex) {
             zonesByEntry.merge(earth.replica.state.position(), 1, Integer::sum);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import interisland.KnownBug;
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
@@ -14,9 +13,7 @@ import interisland.dns.Rr;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
-import interisland.origin.update.UpdateCommand;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
@@ -228,7 +225,7 @@ class MoveTest {
     Move move = new Move(THROUGH_HUB, 4, 4);
     move.take(List.of(Step.EARTH_HEARS));
     move.vesta.restore();
-    move.vesta.post.startOver();
+    move.vesta.transport.startOver();
     move.vesta.replica.entry(move.vestasNames::restored);
     move.sea.run(200_000);
     assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.MISS);
@@ -513,10 +510,8 @@ class MoveTest {
       sea.run(1000);
       assertThat(mars.shows("earth.", earth.zone("earth.").head())).as("earth. flows").isTrue();
       for (Island island : sea.islands.values()) {
-        if (island.replica.state.format() > 2) {
-          assertThat(island.alarms()).noneMatch(alarm -> alarm.startsWith("feed-rejected"));
-        }
-        if (island.replica.state.format() > 3 && !removedUnheard) {
+        assertThat(island.alarms()).noneMatch(alarm -> alarm.startsWith("feed-rejected"));
+        if (!removedUnheard) {
           assertThat(answer(island).status())
               .as(island.name)
               .isIn(Answer.Status.OK, Answer.Status.MISS);
@@ -532,15 +527,6 @@ class MoveTest {
 
     @Nullable Refusal update(Island origin, String apex) {
       Rr added = RecordText.parse("n" + ++turns + "." + apex + " 60 IN A 10.0.0.1");
-      if (origin.replica.state.format() < 3) {
-        // As a gateway of 0.2 does, which proposes it even if the zone has moved.
-        ByteWriter request = new ByteWriter().u8(1).sized(Name.of(apex).wire());
-        Rr.writeList(request, List.of());
-        Rr.writeList(request, List.of(added));
-        var command = new UpdateCommand.Requests(List.of(request.sized(new byte[0]).toBytes()));
-        var results = origin.replica.await(origin.replica.state.propose(command));
-        return ((Applied) results.getFirst()).refusal();
-      }
       var change = List.of(new Transaction(Name.of(apex), List.of(), List.of(added)));
       return origin.replica.await(requireNonNull(updaters.get(origin)).apply(change)).refusal();
     }
@@ -564,8 +550,7 @@ class MoveTest {
       assertThat(tickets.open()).isZero();
       sea.run(1000);
       for (Island island : sea.islands.values()) {
-        boolean old = island.replica.state.format() < 3;
-        assertThat(island.alarms()).allMatch(alarm -> old && alarm.startsWith("foreign-zone"));
+        assertThat(island.alarms()).allMatch(alarm -> false);
       }
     }
   }

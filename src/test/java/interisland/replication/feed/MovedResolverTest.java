@@ -133,7 +133,7 @@ class MovedResolverTest {
 
   private void requireOnlyTheOpenNameOnceHeard() {
     sea.network.lost = _ -> false;
-    late.forEach(sent -> sea.islands.get(sent.to()).post.receive(sent));
+    late.forEach(sent -> sea.islands.get(sent.to()).transport.receive(sent));
     ask(SECRET, OPEN);
     assertThat(atMars(SECRET)).isEqualTo(Status.NXDOMAIN);
     assertThat(atMars(OPEN)).isEqualTo(Status.OK);

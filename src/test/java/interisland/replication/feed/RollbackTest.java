@@ -49,7 +49,7 @@ class RollbackTest {
                 && slow.add(sent);
     sea.run(130_000);
     sea.network.lost = _ -> false;
-    slow.forEach(luna.post::receive);
+    slow.forEach(luna.transport::receive);
     sea.run(130_000);
     luna.restart();
     sea.run(130_000);

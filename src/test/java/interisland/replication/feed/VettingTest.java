@@ -118,7 +118,7 @@ class VettingTest {
 
   private void hearEarth() {
     sea.network.lost = _ -> false;
-    late.forEach(sent -> (sent.to().equals("luna") ? luna : mars).post.receive(sent));
+    late.forEach(sent -> (sent.to().equals("luna") ? luna : mars).transport.receive(sent));
   }
 
   private void requireShown() {

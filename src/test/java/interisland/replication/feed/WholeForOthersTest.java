@@ -241,7 +241,7 @@ class WholeForOthersTest {
 
   private void deliver(List<StreamMessage> slow) {
     sea.network.lost = _ -> false;
-    slow.forEach(hub.post::receive);
+    slow.forEach(hub.transport::receive);
     sea.run(130_000);
   }
 

@@ -18,7 +18,7 @@ class MissesTest {
     ZoneTables tables = new ZoneTables();
     tables.setClaims(
         List.of(new Claim(Name.ROOT, "earth", false), new Claim(mars, "mars", listed)));
-    assertThat(Misses.anchor(tables.snapshot(), mars, Type.DS, 4))
+    assertThat(Misses.anchor(tables.snapshot(), mars, Type.DS))
         .isEqualTo(listed ? Name.ROOT : mars);
   }
 }

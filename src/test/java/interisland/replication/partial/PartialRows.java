@@ -2,7 +2,7 @@ package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Page;
-import interisland.cluster.state.Replica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -14,7 +14,7 @@ import java.util.TreeSet;
 public final class PartialRows {
   private PartialRows() {}
 
-  public static boolean anyStaged(Replica replica) {
+  public static boolean anyStaged(StateContext replica) {
     byte[] prefix = PartialTable.STAGED.key().toBytes();
     boolean[] found = {false};
     Page.walk(replica.store(), prefix, _ -> found[0] = true);
@@ -22,7 +22,7 @@ public final class PartialRows {
   }
 
   /** The tables and zones of the rows that have outlived their zone, between two log entries. */
-  public static SortedSet<String> outlived(Replica replica) {
+  public static SortedSet<String> outlived(StateContext replica) {
     Zones zones = replica.zones().snapshot();
     SortedSet<String> found = new TreeSet<>();
     for (PartialTable table :

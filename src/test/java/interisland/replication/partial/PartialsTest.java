@@ -281,7 +281,7 @@ class PartialsTest {
     world.network.sent.clear();
     world.scheduler.runUntil(() -> !world.network.sent.isEmpty(), 5000);
     byte[] message = world.network.sent.getFirst().bytes();
-    mars.post.receive(
+    mars.transport.receive(
         new MemoryTransport.StreamMessage("luna", "mars", Transport.Channel.REPLY, message));
     assertThat(mars.records("www.earth")).containsExactly(WWW);
     assertThat(mars.replica.state.alarms().active()).hasSize(1);
@@ -293,7 +293,7 @@ class PartialsTest {
     var dropped = new ReplySection.Item(Name.of("www.earth"), null, false);
     var section = new ReplySection(Name.of("earth."), true, List.of(dropped), null);
     byte[] message = new Reply(1, 0, false, List.of(section), List.of(), 1, 0, null).toBytes();
-    mars.post.receive(
+    mars.transport.receive(
         new MemoryTransport.StreamMessage("luna", "mars", Transport.Channel.REPLY, message));
     assertThat(mars.records("www.earth")).containsExactly(WWW);
     assertThat(mars.replica.state.alarms().active()).isEmpty();

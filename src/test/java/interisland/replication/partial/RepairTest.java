@@ -114,7 +114,7 @@ class RepairTest {
     String ticket = loseReplies();
     earth.edit("earth.", "+x.earth. 60 IN A 192.0.2.9");
     world.network.discards = true;
-    mars.post.receive(
+    mars.transport.receive(
         new MemoryTransport.StreamMessage(
             "earth", "mars", Transport.Channel.REPLY, new byte[] {1}));
 

@@ -68,8 +68,8 @@ class WaitingNamesTest {
     String ticket = mars.ask("www.earth");
     world.settle();
     NameRequest forget = new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST);
-    byte[] message = NameRequest.startMessage(4, world.clock.now()).raw(forget.toBytes()).toBytes();
-    mars.replica.entry(() -> mars.post.send("earth", Transport.Channel.REQUEST, message));
+    byte[] message = NameRequest.startMessage(world.clock.now()).raw(forget.toBytes()).toBytes();
+    mars.replica.entry(() -> mars.transport.send("earth", Transport.Channel.REQUEST, message));
     world.settle();
     assertThat(mars.isAnswered(ticket)).isFalse();
 

@@ -72,7 +72,7 @@ final class ApplyBenchmark {
     ZoneTables zones = new ZoneTables();
     zones.load(folder.resolve("zones"));
     Ledger ledger = new StoredLedger(store, zones);
-    new History(store, zones.snapshot()::get, () -> 3).start(APEX, 0);
+    new History(store, zones.snapshot()::get).start(APEX, 0);
     ByteReader segments = new ByteReader(Files.readAllBytes(folder.resolve("segments")));
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long cpuBefore = threads.getCurrentThreadCpuTime();

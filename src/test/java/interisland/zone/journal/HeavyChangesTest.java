@@ -106,7 +106,7 @@ class HeavyChangesTest {
     assertThatThrownBy(
             () ->
                 origin.ledger.bounded(
-                    3, () -> IntStream.range(0, 100).map(_ -> draft.at(POOL).size()).sum()))
+                    () -> IntStream.range(0, 100).map(_ -> draft.at(POOL).size()).sum()))
         .hasMessageContaining("send it again");
     assertThat(draft.at(POOL)).hasSize(POOL_RECORDS.size());
   }
@@ -141,7 +141,6 @@ class HeavyChangesTest {
 
   private static int resume(Island origin, int format) {
     return origin.ledger.bounded(
-        format,
         () -> {
           Draft draft = origin.ledger.resume(APEX);
           assertThat(draft.at(POOL)).hasSize(POOL_RECORDS.size());

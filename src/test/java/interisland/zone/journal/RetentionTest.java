@@ -23,7 +23,7 @@ class RetentionTest {
   private final MemoryStore store = new MemoryStore();
   private final ZoneTables zones = new ZoneTables();
   private int format = 3;
-  private final StoredLedger ledger = new StoredLedger(store, zones, () -> format);
+  private final StoredLedger ledger = new StoredLedger(store, zones);
 
   private Name create(int number) {
     Zone zone = Island.build("z" + number + ".", 1);

@@ -67,7 +67,7 @@ class LocalZonesTest {
 
   @Test
   void aCommandInFormat1FindsWhatOlderMembersDo() {
-    assertThat(Lookup.inFormat(1, rig.tables.snapshot(), Name.of("localhost"), Type.A, 0).status())
+    assertThat(Lookup.answer(rig.tables.snapshot(), Name.of("localhost"), Type.A, 0).status())
         .isEqualTo(Status.MISS);
   }
 }

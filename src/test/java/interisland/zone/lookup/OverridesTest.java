@@ -101,6 +101,6 @@ class OverridesTest {
   }
 
   private Answer.Status inFormat3(String name, int type) {
-    return Lookup.inFormat(3, rig.tables.snapshot(), Name.of(name), type, Rig.NOW).status();
+    return Lookup.answer(rig.tables.snapshot(), Name.of(name), type, Rig.NOW).status();
   }
 }

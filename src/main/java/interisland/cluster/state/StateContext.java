@@ -10,23 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** What a subject has of its node. The state is the state loop's; the rest suits any thread. */
-public interface Replica {
+public interface StateContext {
   String island();
 
   /** Rises each time that the island is founded or restored. */
   long epoch();
-
-  /**
-   * The format of the state. It rises for good once every member reads a higher one, at one log
-   * entry, with {@link StateModule#upgrade}. Any thread may call.
-   */
-  int format();
-
-  /**
-   * The same for a client's request, which may come before the node has opened its state. It
-   * refuses until then, as a command in too new a format would stop the island's older members.
-   */
-  int knownFormat();
 
   /** The replicated store. It needs no sync, as the log and checkpoints make it durable. */
   Store store();
