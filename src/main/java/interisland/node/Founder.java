@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
-import interisland.cluster.raft.Founding;
+import interisland.cluster.member.Founding;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
 import interisland.federation.trust.Curves;

@@ -1,7 +1,7 @@
 package interisland.node;
 
 import interisland.base.store.SmallFile;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.FeedCommand;
 import java.io.IOException;

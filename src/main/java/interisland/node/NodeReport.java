@@ -2,8 +2,8 @@ package interisland.node;
 
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.ClusterStatus;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ClusterStatus;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.dtn.stream.TransportStatus;
 import interisland.node.admin.HealthWatch;
 import interisland.node.admin.LinkHealth;

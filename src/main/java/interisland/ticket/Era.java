@@ -1,6 +1,6 @@
 package interisland.ticket;
 
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -3,7 +3,7 @@ package interisland.ticket;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.StateContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
-import interisland.cluster.raft.SideJournal;
+import interisland.cluster.log.SideJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

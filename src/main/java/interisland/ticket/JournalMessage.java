@@ -2,7 +2,7 @@ package interisland.ticket;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package interisland.ticket;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
-import interisland.cluster.raft.SideJournal;
+import interisland.cluster.log.SideJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

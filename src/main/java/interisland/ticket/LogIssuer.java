@@ -6,7 +6,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.time.Loop;
 import interisland.cluster.state.StateContext;
-import interisland.replication.partial.Fetch;
+import interisland.replication.partial.ask.Fetch;
 import interisland.zone.lookup.Expectation;
 import java.util.ArrayList;
 import java.util.HashMap;

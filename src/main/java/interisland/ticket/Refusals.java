@@ -1,7 +1,7 @@
 package interisland.ticket;
 
 import interisland.dns.Name;
-import interisland.replication.partial.Arrival;
+import interisland.replication.partial.ask.Arrival;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

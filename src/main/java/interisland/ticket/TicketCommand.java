@@ -2,10 +2,10 @@ package interisland.ticket;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import interisland.replication.partial.Fetch;
+import interisland.replication.partial.ask.Fetch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package interisland.ticket;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;

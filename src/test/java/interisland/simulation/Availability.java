@@ -1,6 +1,6 @@
 package interisland.simulation;
 
-import interisland.cluster.raft.ClusterStatus;
+import interisland.cluster.log.ClusterStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

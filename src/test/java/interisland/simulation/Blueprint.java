@@ -1,6 +1,6 @@
 package interisland.simulation;
 
-import interisland.cluster.raft.CheckpointPolicy;
+import interisland.cluster.folder.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.plan.Contact;

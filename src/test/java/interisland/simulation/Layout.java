@@ -2,7 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.raft.CheckpointPolicy;
+import interisland.cluster.folder.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;

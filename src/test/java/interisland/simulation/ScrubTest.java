@@ -3,8 +3,8 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
-import interisland.cluster.raft.Founding;
-import interisland.cluster.raft.PinnedCheckpoint;
+import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.member.Founding;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.member.Founding;
 import interisland.cluster.peer.MemoryNetwork;
-import interisland.cluster.raft.Founding;
-import interisland.cluster.raft.Member;
-import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.federation.Federation;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.health.Alarms;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
-import interisland.cluster.raft.SideJournal;
+import interisland.cluster.log.SideJournal;
 import interisland.dns.Name;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.CheckpointPolicy;
+import interisland.cluster.folder.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dtn.bundle.Bundle;
 import interisland.federation.Federation;

@@ -9,7 +9,7 @@ import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.replication.partial.HeldNames;
-import interisland.replication.partial.PartialCommand;
+import interisland.replication.partial.wire.PartialCommand;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

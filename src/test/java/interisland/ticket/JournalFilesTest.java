@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
-import interisland.cluster.raft.SideJournal;
+import interisland.cluster.log.SideJournal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

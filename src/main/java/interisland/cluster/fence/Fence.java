@@ -2,7 +2,7 @@ package interisland.cluster.fence;
 
 import interisland.base.codec.Sha256;
 import interisland.base.time.Loop;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import java.nio.charset.StandardCharsets;

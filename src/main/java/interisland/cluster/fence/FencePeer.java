@@ -1,6 +1,6 @@
 package interisland.cluster.fence;
 
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,6 +1,6 @@
 package interisland.cluster.fence;
 
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

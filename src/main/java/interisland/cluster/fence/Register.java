@@ -1,7 +1,7 @@
 package interisland.cluster.fence;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import java.util.ArrayDeque;
 import java.util.Arrays;

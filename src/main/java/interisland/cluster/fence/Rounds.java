@@ -1,6 +1,6 @@
 package interisland.cluster.fence;
 
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,6 @@
 package interisland.cluster.raft;
 
+import interisland.cluster.log.Member;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;

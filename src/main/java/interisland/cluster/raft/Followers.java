@@ -1,5 +1,6 @@
 package interisland.cluster.raft;
 
+import interisland.cluster.log.Member;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

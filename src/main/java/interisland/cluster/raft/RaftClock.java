@@ -11,7 +11,7 @@ import java.time.ZoneOffset;
  * settings are whole seconds, and it slows down for the two things that are no fault of a peer: a
  * pause of our own loop, and a disk so slow that an election could not finish in time.
  */
-final class RaftClock extends Clock {
+public final class RaftClock extends Clock {
   private static final double SPEED = 10;
 
   /** The loop has a timer more often than this, so a longer step was a pause. */
@@ -32,7 +32,7 @@ final class RaftClock extends Clock {
   /** MicroRaft takes zero for the time of a heartbeat that never came. */
   private double millis = 1e6;
 
-  RaftClock(Loop loop) {
+  public RaftClock(Loop loop) {
     this.loop = loop;
     lastNanos = loop.nanos();
   }

@@ -1,12 +1,14 @@
 package interisland.cluster.raft;
 
-import static interisland.cluster.raft.PeerEnvelope.bit;
+import static interisland.cluster.message.PeerEnvelope.bit;
 import static interisland.cluster.raft.RaftModels.FACTORY;
 import static interisland.cluster.raft.RaftModels.GROUP;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.cluster.log.LogRecord;
+import interisland.cluster.log.Member;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -22,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** MicroRaft's messages in binary form. We use none of its queries or snapshot transfers. */
-final class RaftCodec {
+public final class RaftCodec {
   /** An append stops at the entry that takes it past this size. */
   static final int APPEND_BYTES = 1 << 20;
 
@@ -33,11 +35,11 @@ final class RaftCodec {
    *     the sender's commit position; in a success, how far the sender has applied
    * @param syncMicros in a success, what the sender's syncs take; 0 from an earlier version
    */
-  record Hinted(RaftMessage message, long hint, long syncMicros) {}
+  public record Hinted(RaftMessage message, long hint, long syncMicros) {}
 
   private RaftCodec() {}
 
-  static byte[] encode(Hinted hinted) {
+  public static byte[] encode(Hinted hinted) {
     RaftMessage message = hinted.message();
     ByteWriter out = new ByteWriter().u32(message.getTerm()).varint(hinted.hint());
     ByteWriter whole =
@@ -68,7 +70,7 @@ final class RaftCodec {
     return whole.finish();
   }
 
-  static Hinted decode(Member sender, byte[] bytes) {
+  public static Hinted decode(Member sender, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     RaftEndpoint from = RaftModels.endpoint(sender);
     int term = in.u32();
@@ -147,7 +149,8 @@ final class RaftCodec {
         .build();
   }
 
-  static AppendEntriesRequest.AppendEntriesRequestBuilder append(RaftEndpoint from, int term) {
+  public static AppendEntriesRequest.AppendEntriesRequestBuilder append(
+      RaftEndpoint from, int term) {
     return FACTORY
         .createAppendEntriesRequestBuilder()
         .setGroupId(GROUP)

@@ -1,6 +1,11 @@
 package interisland.cluster.raft;
 
 import interisland.base.time.Loop;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Mark;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.Operation;
+import interisland.cluster.message.PeerMessage;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -37,13 +42,14 @@ import org.slf4j.LoggerFactory;
  * One run of MicroRaft over a log, on the raft loop. Whatever changes the log from outside stops
  * the driver and starts another.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // outcomes are read from the log, and senders retry
+@SuppressWarnings("FutureReturnValueIgnored")
+public // outcomes are read from the log, and senders retry
 final class RaftDriver implements RaftNodeExecutor, Transport {
   /**
    * The driver's owner. It has stopped when it reports anything but {@link #stepped}, {@link
    * #cutOff} or {@link #cannotHear}.
    */
-  interface Owner {
+  public interface Owner {
     void send(Member to, PeerMessage message);
 
     long applied();
@@ -126,7 +132,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   private boolean inStep;
   private boolean stopped;
 
-  RaftDriver(Member self, LogStore log, Loop loop, RaftClock clock, long seed, Owner owner) {
+  public RaftDriver(Member self, LogStore log, Loop loop, RaftClock clock, long seed, Owner owner) {
     this.log = log;
     this.loop = loop;
     this.clock = clock;
@@ -156,40 +162,40 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
         new Elections(node, clock, (delayMs, task) -> loop.schedule(delayMs, () -> step(task)));
   }
 
-  void start() {
+  public void start() {
     node.start();
   }
 
-  void stop() {
+  public void stop() {
     stopped = true;
   }
 
-  int term() {
+  public int term() {
     return state.term();
   }
 
-  @Nullable Member leader() {
+  public @Nullable Member leader() {
     return state.leader() == null ? null : RaftModels.member(state.leader());
   }
 
-  boolean isLeader() {
+  public boolean isLeader() {
     return state.leaderState() != null;
   }
 
-  long committed() {
+  public long committed() {
     return state.lastApplied();
   }
 
-  long last() {
+  public long last() {
     return state.log().lastLogOrSnapshotIndex();
   }
 
-  List<Member> voters() {
+  public List<Member> voters() {
     return RaftModels.members(state.committedGroupMembers().getVotingMembers());
   }
 
   /** Appends an encoded operation, if this node leads and is not too far ahead of its followers. */
-  void append(byte[] operation) {
+  public void append(byte[] operation) {
     if (isLeader() && last() - committed() < MAX_UNCOMMITTED_ENTRIES) {
       node.replicate(operation);
     }
@@ -199,30 +205,30 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
    * Appends a change of voters, unless one is under way, or a hand-over is. MicroRaft would let the
    * successor be removed, and then fail on it.
    */
-  void change(List<Member> voters, Member changed) {
+  public void change(List<Member> voters, Member changed) {
     if (state.leadershipTransferState() == null) {
       node.replicate(RaftModels.change(new Operation.Voters(voters, changed)));
     }
   }
 
   /** Asks a voter to take over as leader. */
-  void handOver(Member successor) {
+  public void handOver(Member successor) {
     node.transferLeadership(RaftModels.endpoint(successor));
   }
 
   /** Hands over to any other voter that could lead at once, if this node leads. */
-  void stepAside() {
+  public void stepAside() {
     if (isLeader()) {
       voters().stream().filter(this::couldLead).findFirst().ifPresent(this::handOver);
     }
   }
 
   /** See {@link Elections#suspect}. */
-  void suspect(Member peer) {
+  public void suspect(Member peer) {
     elections.suspect(peer);
   }
 
-  void receive(Member sender, byte[] bytes) {
+  public void receive(Member sender, byte[] bytes) {
     RaftCodec.Hinted hinted = RaftCodec.decode(sender, bytes);
     RaftMessage message = hinted.message();
     if (sender.equals(leader())) {
@@ -249,7 +255,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   }
 
   /** A peer says that it leads, and cannot hear this node. */
-  void unheardBy(Member peer) {
+  public void unheardBy(Member peer) {
     if (peer.equals(leader()) && cuts.isBelieved(loop.nanos())) {
       owner.cutOff();
     }
@@ -275,7 +281,7 @@ final class RaftDriver implements RaftNodeExecutor, Transport {
   }
 
   /** See {@link Followers#appliedByMajority}. */
-  long appliedByMajority() {
+  public long appliedByMajority() {
     // No follower is heard again once the last has been removed.
     boolean alone = state.committedGroupMembers().getVotingMembers().size() == 1;
     return alone ? Long.MAX_VALUE : appliedByMajority;

@@ -1,6 +1,11 @@
 package interisland.cluster.raft;
 
 import interisland.base.codec.ByteReader;
+import interisland.cluster.log.LogRecord;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Mark;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.Operation;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
@@ -16,7 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Converts between our values and MicroRaft's. */
-final class RaftModels {
+public final class RaftModels {
   static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
   static final String GROUP = "island";
 
@@ -35,7 +40,7 @@ final class RaftModels {
 
   private RaftModels() {}
 
-  static RaftEndpoint endpoint(Member member) {
+  public static RaftEndpoint endpoint(Member member) {
     return new Endpoint(member);
   }
 
@@ -60,7 +65,7 @@ final class RaftModels {
     return new LogRecord(entry.getIndex(), entry.getTerm(), operation);
   }
 
-  static LogEntry entry(LogRecord record) {
+  public static LogEntry entry(LogRecord record) {
     Object operation = record.operation();
     if (new ByteReader(record.operation()).u8() == Operation.VOTERS
         && Operation.decode(record.operation()) instanceof Operation.Voters change) {

@@ -1,6 +1,9 @@
 package interisland.cluster.raft;
 
 import interisland.base.time.Loop;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Mark;
+import interisland.cluster.log.Operation;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;

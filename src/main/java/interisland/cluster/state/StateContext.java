@@ -4,7 +4,7 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.zone.ZoneEditor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

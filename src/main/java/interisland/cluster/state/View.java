@@ -1,6 +1,6 @@
 package interisland.cluster.state;
 
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.zone.Zones;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.Loop;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Link;

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.FadingAlarms;
-import interisland.cluster.raft.ReplicatedMachine;
+import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.CustodyQueue;

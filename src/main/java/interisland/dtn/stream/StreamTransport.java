@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dtn.link.Arrival;

@@ -9,7 +9,7 @@ import interisland.dns.Name;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
-import interisland.replication.partial.Turn;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.LocalZones;

@@ -3,7 +3,7 @@ package interisland.external.resolver;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.external.xfr.DnsClient;
-import interisland.replication.partial.Turn;
+import interisland.replication.partial.wire.Turn;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -10,7 +10,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.external.xfr.MirroredTable;
 import interisland.replication.partial.Partials;
-import interisland.replication.partial.Turn;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;

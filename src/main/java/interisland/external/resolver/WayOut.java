@@ -5,7 +5,7 @@ import static interisland.base.health.Refusal.invalid;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.Server;
-import interisland.replication.partial.Turn;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.ZoneRules;
 import java.util.List;

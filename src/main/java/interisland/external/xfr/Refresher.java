@@ -1,7 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;

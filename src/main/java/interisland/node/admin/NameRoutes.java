@@ -7,7 +7,7 @@ import interisland.dns.Rr;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.replication.partial.HeldNames;
-import interisland.replication.partial.PartialCommand;
+import interisland.replication.partial.wire.PartialCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;

@@ -1,8 +1,8 @@
 package interisland.node.config;
 
 import interisland.base.health.Refusal;
+import interisland.cluster.log.Member;
 import interisland.cluster.peer.PeerCredentials;
-import interisland.cluster.raft.Member;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;

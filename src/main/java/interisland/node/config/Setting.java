@@ -2,7 +2,7 @@ package interisland.node.config;
 
 import interisland.base.codec.Cbor;
 import interisland.base.codec.Sha256;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;

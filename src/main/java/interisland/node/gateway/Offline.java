@@ -3,7 +3,7 @@ package interisland.node.gateway;
 import interisland.base.health.Alarms;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.IslandState;
 import interisland.federation.trust.Curves;
 import interisland.zone.ZoneTables;

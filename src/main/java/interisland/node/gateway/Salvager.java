@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.store.Disk;
 import interisland.base.store.Store;
-import interisland.cluster.raft.Salvage;
+import interisland.cluster.member.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;

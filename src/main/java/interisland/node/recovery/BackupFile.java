@@ -3,7 +3,7 @@ package interisland.node.recovery;
 import interisland.base.codec.Json;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.StreamedCheckpoint;
+import interisland.cluster.folder.StreamedCheckpoint;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.time.LabClock;
-import interisland.cluster.raft.Founding;
+import interisland.cluster.member.Founding;
 import interisland.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;

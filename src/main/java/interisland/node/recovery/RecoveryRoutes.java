@@ -1,11 +1,11 @@
 package interisland.node.recovery;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.ClusterNode;
-import interisland.cluster.raft.Founding;
-import interisland.cluster.raft.Member;
-import interisland.cluster.raft.PinnedCheckpoint;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.member.ClusterNode;
+import interisland.cluster.member.Founding;
 import interisland.cluster.state.IslandState;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;

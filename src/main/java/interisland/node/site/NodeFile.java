@@ -1,6 +1,6 @@
 package interisland.node.site;
 
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.node.config.Addresses;
 import interisland.node.config.ZoneSource;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package interisland.node.site;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.node.config.Addresses;

@@ -2,7 +2,7 @@ package interisland.origin.update;
 
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.ArrayDeque;

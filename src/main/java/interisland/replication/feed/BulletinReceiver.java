@@ -4,6 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.Preparation;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.dtn.stream.Transport;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Routes;
+import interisland.replication.feed.wire.Context;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,5 +1,9 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.NavigableMap;
 import java.util.NavigableSet;

@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.base.store.Store;
+import interisland.replication.feed.wire.FeedTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -6,6 +6,8 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.base.store.Store;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Head;
 import java.util.List;
 import java.util.function.LongSupplier;

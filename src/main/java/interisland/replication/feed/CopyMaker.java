@@ -2,7 +2,10 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Seal;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;

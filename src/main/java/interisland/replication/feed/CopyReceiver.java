@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Seal;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.delta.CopyCodec;

@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import interisland.federation.plan.Routes;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.SessionStream;
 import java.util.List;
 import java.util.SortedMap;
 

@@ -2,7 +2,16 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.Seal;
+import interisland.replication.feed.wire.SessionStream;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Zone;
 
 /**

@@ -2,6 +2,9 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import java.util.List;
 import java.util.stream.Gatherers;
 

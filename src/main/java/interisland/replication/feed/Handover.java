@@ -2,6 +2,8 @@ package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.dtn.stream.Transport.Channel;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;

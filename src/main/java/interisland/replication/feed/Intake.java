@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

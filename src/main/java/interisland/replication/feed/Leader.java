@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.SessionStream;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;

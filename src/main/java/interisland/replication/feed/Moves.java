@@ -2,6 +2,8 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.origin.serial.LapsedZones;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;

@@ -2,7 +2,9 @@ package interisland.replication.feed;
 
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
-import interisland.replication.feed.Numberings.Batch;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.Numberings.Batch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,10 @@
 package interisland.replication.feed;
 
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,8 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.SessionStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

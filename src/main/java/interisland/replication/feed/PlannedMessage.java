@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.Context;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

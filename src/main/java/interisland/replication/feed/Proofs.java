@@ -1,5 +1,8 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Seal;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;

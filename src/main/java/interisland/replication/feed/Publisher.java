@@ -3,6 +3,11 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;

@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;

@@ -3,6 +3,9 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Cursor;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.wire.SessionStream;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

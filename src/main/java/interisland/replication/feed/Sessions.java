@@ -2,6 +2,11 @@ package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.SessionStream;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,6 +11,8 @@ import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.DeferredLeaps;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;

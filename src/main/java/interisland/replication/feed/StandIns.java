@@ -2,6 +2,9 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Cursor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,8 @@ package interisland.replication.feed;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.time.MissionClock;
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;

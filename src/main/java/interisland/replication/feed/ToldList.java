@@ -2,6 +2,9 @@ package interisland.replication.feed;
 
 import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Listing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.FeedEnvelope;
 import java.util.zip.CRC32C;
 
 /**

@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Control;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

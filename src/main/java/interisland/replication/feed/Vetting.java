@@ -2,6 +2,9 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;

@@ -1,6 +1,11 @@
 package interisland.replication.feed;
 
-import interisland.replication.feed.Evidence.Fetched;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Evidence;
+import interisland.replication.feed.wire.Evidence.Fetched;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

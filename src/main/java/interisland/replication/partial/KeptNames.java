@@ -3,7 +3,8 @@ package interisland.replication.partial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
-import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.replication.partial.serve.ReplyWriter;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;

@@ -2,11 +2,13 @@ package interisland.replication.partial;
 
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.replication.partial.Holdings.Holding;
-import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.ask.Holdings.Holding;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package interisland.serve.http;
 
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.directory.Directory;
 import interisland.federation.Party;

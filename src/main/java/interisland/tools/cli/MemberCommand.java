@@ -1,7 +1,7 @@
 package interisland.tools.cli;
 
 import interisland.base.codec.Json;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.node.recovery.RecoveryRoutes;
 import interisland.tools.client.ApiClient;
 import java.io.IOException;

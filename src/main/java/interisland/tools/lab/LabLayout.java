@@ -3,7 +3,7 @@ package interisland.tools.lab;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.LabClock;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Addresses;

@@ -1,7 +1,7 @@
 package interisland.cluster.fence;
 
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import interisland.zone.Zones;
 import java.lang.reflect.Proxy;

@@ -3,7 +3,8 @@ package interisland.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.SimulatedIsland.Node;
+import interisland.cluster.member.SimulatedIsland;
+import interisland.cluster.member.SimulatedIsland.Node;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;

@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.Member;
 import interisland.cluster.raft.Followers.Fitness;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.Formats;
 import interisland.cluster.state.IslandState;

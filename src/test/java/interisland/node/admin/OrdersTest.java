@@ -8,7 +8,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Loop;
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.LocalReplica;
 import interisland.zone.ZoneTables;

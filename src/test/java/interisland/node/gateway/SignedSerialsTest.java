@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.store.RocksDisk;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;

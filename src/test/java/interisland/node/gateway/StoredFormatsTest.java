@@ -8,7 +8,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
 import interisland.node.recovery.BackupFile;

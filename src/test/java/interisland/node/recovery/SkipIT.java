@@ -2,7 +2,7 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.cluster.raft.Poison;
+import interisland.cluster.member.Poison;
 import interisland.tools.lab.Shell;
 import org.junit.jupiter.api.Test;
 

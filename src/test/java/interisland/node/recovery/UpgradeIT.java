@@ -1,6 +1,6 @@
 package interisland.node.recovery;
 
-import static interisland.cluster.raft.ReplicatedMachine.NEWEST_FORMAT;
+import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

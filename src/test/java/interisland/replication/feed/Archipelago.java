@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.ReplicatedMachine;
+import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Delta;

@@ -11,7 +11,7 @@ import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.PartialRows;
 import interisland.replication.partial.Partials;
-import interisland.replication.partial.Turn;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.file.RecordText;
 import interisland.zone.journal.Draft;
 import java.util.List;

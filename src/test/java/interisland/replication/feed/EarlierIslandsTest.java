@@ -9,6 +9,7 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Control;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;

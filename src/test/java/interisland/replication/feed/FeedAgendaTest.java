@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Context;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;

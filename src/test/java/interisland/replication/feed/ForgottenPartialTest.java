@@ -6,7 +6,7 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
-import interisland.replication.partial.Turn;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.List;

@@ -10,6 +10,8 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.origin.zones.Endings;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;

@@ -7,6 +7,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Party;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Control;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

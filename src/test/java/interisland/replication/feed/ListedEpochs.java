@@ -1,6 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.base.store.Store;
+import interisland.replication.feed.wire.Catalog;
 import java.util.List;
 
 /** Reads a stored zone list for tests in other packages. */

@@ -7,6 +7,8 @@ import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedMessage;
 import interisland.zone.Claim;
 import java.util.Collections;
 import java.util.HashMap;

@@ -17,6 +17,8 @@ import interisland.origin.update.Transaction;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.FeedTable;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -8,6 +8,8 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedMessage;
 import interisland.zone.Head;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;

@@ -1,6 +1,11 @@
 package interisland.replication.partial;
 
 import interisland.dns.Name;
+import interisland.replication.partial.wire.LateReply;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Receipt;
+import interisland.replication.partial.wire.Reply;
+import interisland.replication.partial.wire.ReplySection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

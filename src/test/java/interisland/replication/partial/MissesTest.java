@@ -3,6 +3,7 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.replication.partial.ask.Misses;
 import interisland.zone.Claim;
 import interisland.zone.ZoneTables;
 import java.util.List;

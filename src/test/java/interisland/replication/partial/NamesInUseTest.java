@@ -3,6 +3,8 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.wire.PartialCommand;
 import interisland.ticket.Island;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;

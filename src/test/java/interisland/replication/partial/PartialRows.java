@@ -4,6 +4,8 @@ import interisland.base.codec.ByteReader;
 import interisland.base.store.Page;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.wire.PartialTable;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.List;

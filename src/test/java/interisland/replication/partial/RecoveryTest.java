@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.Reply;
 import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Zone;

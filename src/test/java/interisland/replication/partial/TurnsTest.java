@@ -3,6 +3,7 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
 import interisland.zone.lookup.Answer.Status;
 import java.util.stream.IntStream;

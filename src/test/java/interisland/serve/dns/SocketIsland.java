@@ -4,7 +4,7 @@ import interisland.base.store.MemoryStore;
 import interisland.base.time.ThreadLoop;
 import interisland.cluster.fence.Fence;
 import interisland.cluster.fence.FencePort;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import interisland.dns.Delta;
 import interisland.dns.Name;

@@ -1,0 +1,530 @@
+package interisland.cluster.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.store.DamagedException;
+import interisland.base.store.Store;
+import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.EffectLog;
+import interisland.cluster.log.Effects;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.LogRecord;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Mark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies committed entries from the log on disk, one a task, and writes checkpoints in the
+ * background. The state loop owns it; the methods that the raft loop calls say so.
+ */
+public final class Applier {
+  /** Told on the raft loop. */
+  public interface Listener {
+    /** A sealed checkpoint lies in scratch. */
+    void checkpointed(Checkpoint sealed, long logBytes);
+
+    void checkpointFailed(RuntimeException cause);
+
+    /** The leader's effects after a position are wanted; see {@link Return}. */
+    void wantsEffects(long after);
+
+    /** Applying has stopped, and needs a {@link #load}. */
+    void failed(LogStore source, RuntimeException cause);
+  }
+
+  /** While work goes on, checkpoints that are not asked for take at most a tenth of the time. */
+  private static final int REST_PER_CHECKPOINT = 9;
+
+  private static final long LULL_MS = 2000;
+
+  /** In a lull a checkpoint is due at this share of the usual work. */
+  private static final int LULL_DIVISOR = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long RULING_MS = 100;
+
+  /** What an entry costs to replay besides its bytes, as bytes. */
+  private static final int ENTRY_OVERHEAD = 256;
+
+  private final DataFolder data;
+  private final Environment environment;
+  private final CheckpointPolicy policy;
+  private final ReplicatedState state;
+  private final Proposer proposer;
+  private final FailedEntries failures;
+  private final Comparer comparer;
+  private final Witnesses witnesses;
+  private final EffectLog effects;
+  private final Stretches stretches;
+  private final Listener listener;
+  private final AtomicBoolean stepDue = new AtomicBoolean();
+  private volatile @Nullable LogStore newestLog;
+  private volatile long committed;
+  private volatile long applied;
+  private volatile boolean returned;
+  private volatile boolean sharesFiles = true;
+  private volatile @Nullable Checkpoint newestCheckpoint;
+
+  private @Nullable LogStore log;
+  private boolean sound;
+  private long bytesSinceCheckpoint;
+  private long savedReplayNanos;
+  private volatile @Nullable Return returning;
+  private boolean watchingForLull;
+  private boolean lull;
+  private long checkpointed;
+  private long wanted;
+  private long restUntilNanos;
+  private boolean writing;
+  private boolean awaitingRuling;
+
+  /** The last checkpoint could not be written. Only another clears the alarm. */
+  private boolean failed;
+
+  public Applier(
+      DataFolder data,
+      Environment environment,
+      CheckpointPolicy policy,
+      ReplicatedState state,
+      Proposer proposer,
+      FailedEntries failures,
+      Comparer comparer,
+      Witnesses witnesses,
+      Listener listener) {
+    this.data = data;
+    this.environment = environment;
+    this.policy = policy;
+    this.state = state;
+    this.proposer = proposer;
+    this.failures = failures;
+    this.comparer = comparer;
+    this.witnesses = witnesses;
+    this.listener = listener;
+    effects = new EffectLog(data.effects(), environment);
+    stretches = new Stretches(state, effects);
+    restUntilNanos = environment.state().nanos();
+  }
+
+  public long applied() {
+    return applied;
+  }
+
+  public long committed() {
+    return committed;
+  }
+
+  /**
+   * From the raft loop: reads this log from now on, from the checkpoint if the state is no good.
+   * The pin keeps its files from a later checkpoint's sweep, and is closed once they have been
+   * read.
+   */
+  public void load(LogStore source, Checkpoint checkpoint, PinnedCheckpoint pin) {
+    newestLog = source;
+    committed = 0;
+    published(checkpoint);
+    environment
+        .state()
+        .execute(
+            () -> {
+              try (pin) {
+                if (source.equals(newestLog)) {
+                  follow(source, checkpoint);
+                }
+              }
+            });
+  }
+
+  /** From the raft loop: the log is about to close. */
+  public void unload() {
+    newestLog = null;
+  }
+
+  /** For the calls that a store takes from any thread. */
+  public Store store() {
+    return state.store();
+  }
+
+  /** The state loop owns them. */
+  public Witnesses witnesses() {
+    return witnesses;
+  }
+
+  /** Any thread may read them. */
+  public EffectLog effects() {
+    return effects;
+  }
+
+  /** Whether the node has yet to end its {@link Return}. Any thread may call. */
+  public boolean isReturning() {
+    return !returned;
+  }
+
+  /** From the raft loop: tells the {@link Return} something, if it is under way. */
+  public void onReturn(Consumer<Return> news) {
+    Return way = returning;
+    if (way != null) {
+      news.accept(way);
+      wake();
+    }
+  }
+
+  /** From the raft loop. */
+  public void published(Checkpoint checkpoint) {
+    newestCheckpoint = checkpoint;
+  }
+
+  /** From the raft loop. */
+  public void commit(long position) {
+    if (position > committed) {
+      committed = position;
+      wake();
+    }
+  }
+
+  /** From the raft loop: goes back to a checkpoint, and applies the log from there once more. */
+  public void reapply(PinnedCheckpoint pin) {
+    environment
+        .state()
+        .execute(
+            () -> {
+              try (pin) {
+                LogStore source = log;
+                if (source != null && sound && returned && source.equals(newestLog)) {
+                  // A start must not redo the effects of the first time.
+                  wanted = Math.max(wanted, applied);
+                  guarded(
+                      source,
+                      () -> restore(new Checkpoint(pin.folder(), pin.manifest()).glanced()));
+                  wake();
+                }
+              }
+            });
+  }
+
+  /** Whether the machine's files may be links to the last checkpoint's. Any thread may call. */
+  public void shareFiles(boolean allowed) {
+    sharesFiles = allowed;
+  }
+
+  /** Has a checkpoint written at or past a position. Any thread may call. */
+  public void requestCheckpoint(long position) {
+    environment
+        .state()
+        .execute(
+            () -> {
+              wanted = Math.max(wanted, position);
+              wake();
+            });
+  }
+
+  private void follow(LogStore source, Checkpoint checkpoint) {
+    log = source;
+    failures.follow(source);
+    checkpointed = checkpoint.position();
+    if (!sound || applied < checkpoint.position()) {
+      try {
+        guarded(source, () -> take(source, checkpoint));
+      } catch (RuntimeException e) {
+        // A folder that lost the node's trust is set aside, pinned or not. The next load restores.
+        if (source.equals(newestLog)) {
+          throw e;
+        }
+      }
+    }
+    wake();
+  }
+
+  private void restore(Checkpoint checkpoint) {
+    witnesses.restoring();
+    state.restore(checkpoint);
+    state.store().onDamage(this::damaged);
+    applied = checkpoint.position();
+    bytesSinceCheckpoint = 0;
+    stretches.restored();
+    savedReplayNanos = stretches.replayNanos();
+    sound = true;
+    if (returned) {
+      proposer.restored(state.mark().voters());
+    }
+  }
+
+  /** Whichever thread meets damage in the store, the node goes back to its checkpoint. */
+  private void damaged(DamagedException damage) {
+    environment.state().execute(() -> giveUpState(requireNonNull(log), damage));
+  }
+
+  private void giveUpState(LogStore source, UncheckedIOException cause) {
+    sound = false;
+    environment.raft().execute(() -> listener.failed(source, cause));
+  }
+
+  /** Until the node has first returned, it goes on from a checkpoint by effects. */
+  private void take(LogStore source, Checkpoint checkpoint) {
+    restore(checkpoint);
+    LOG.info("opened the checkpoint at {}", applied);
+    if (!returned && source.orderedSkip() <= applied) {
+      stretches.redoOwn(mark -> holds(source, mark));
+      applied = state.mark().position();
+    }
+    if (!returned) {
+      returning =
+          new Return(
+              state.cluster(),
+              environment.state()::nanos,
+              after -> environment.raft().execute(() -> listener.wantsEffects(after)));
+      LOG.info("at {} by its own effects", applied);
+    }
+  }
+
+  private static boolean holds(LogStore source, Mark mark) {
+    LogRecord entry = source.entry(mark.position());
+    return entry != null && entry.term() == mark.term();
+  }
+
+  /** Takes a step of the return, unless that is to apply the next entry from the log. */
+  private boolean isEntryDue(LogStore source, Return way, long limit) {
+    List<Effects> run = way.take(applied, limit);
+    if (!run.isEmpty()) {
+      guarded(source, () -> stretches.redo(run));
+      applied = state.mark().position();
+      failures.applied(applied, new ReplicatedState.Nothing());
+      wake();
+      return false;
+    }
+    way.askForTheRest(applied);
+    if (way.isOver()) {
+      LOG.info("at {} by the leader's effects, with the log committed to {}", applied, limit);
+      returning = null;
+      returned = true;
+      proposer.restored(state.mark().voters());
+      // Its code is yet to be compiled, and it has lookups to answer.
+      restUntilNanos = environment.state().nanos() + Math.min(dueNanos(), unsavedNanos());
+      watchForLull();
+    }
+    return returned || way.hasGapAfter(applied);
+  }
+
+  private void wake() {
+    if (!stepDue.getAndSet(true)) {
+      environment.state().execute(this::step);
+    }
+  }
+
+  private void step() {
+    stepDue.set(false);
+    LogStore source = log;
+    long limit = committed;
+    if (source == null || !sound || awaitingRuling || !source.equals(newestLog)) {
+      return;
+    }
+    Return way = returning;
+    if (way != null && !isEntryDue(source, way, limit)) {
+      return;
+    }
+    if (applied < limit) {
+      LogRecord entry = read(source);
+      if (entry == null) {
+        return;
+      }
+      guarded(source, () -> advance(source, entry, limit));
+      if (awaitingRuling) {
+        return;
+      }
+    }
+    if (sound && isCheckpointDue()) {
+      guarded(source, this::checkpoint);
+    }
+    if (applied < committed) {
+      wake();
+    }
+  }
+
+  /** A failure to read leaves the state as good as it was. */
+  private @Nullable LogRecord read(LogStore source) {
+    try {
+      LogRecord entry = source.entry(applied + 1);
+      if (entry == null) {
+        throw new MalformedException("the log lacks entry " + (applied + 1));
+      }
+      return entry;
+    } catch (UncheckedIOException | MalformedException e) {
+      environment.raft().execute(() -> listener.failed(source, e));
+      return null;
+    }
+  }
+
+  private void advance(LogStore source, LogRecord entry, long limit) {
+    long start = environment.state().nanos();
+    switch (failures.rule(source, entry.position(), limit, state.mark().voters())) {
+      case WAIT -> {
+        awaitingRuling = true;
+        environment
+            .state()
+            .schedule(
+                RULING_MS,
+                () -> {
+                  awaitingRuling = false;
+                  wake();
+                });
+      }
+      case SKIP -> {
+        passed(entry, state.skip(entry), start);
+        wanted = Math.max(wanted, applied);
+      }
+      case APPLY -> {
+        ReplicatedState.Outcome outcome;
+        try {
+          outcome = state.apply(entry);
+        } catch (UncheckedIOException e) {
+          throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+          // At once, so that no other task meets a state that is half changed.
+          failures.failed(entry.position(), e);
+          restore(requireNonNull(newestCheckpoint).glanced());
+          return;
+        }
+        passed(entry, outcome, start);
+      }
+    }
+  }
+
+  private void passed(LogRecord entry, ReplicatedState.Outcome outcome, long start) {
+    applied = entry.position();
+    bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
+    stretches.applied(environment.state().nanos() - start);
+    watchForLull();
+    failures.applied(applied, outcome);
+    witnesses.applied();
+    if (returned) {
+      comparer.applied(state, outcome);
+      proposer.applied(outcome, state.mark());
+    }
+  }
+
+  /** After any failure the state may be half changed. Only a disk's can be recovered from. */
+  private void guarded(LogStore source, Runnable change) {
+    try {
+      change.run();
+    } catch (UncheckedIOException e) {
+      giveUpState(source, e);
+    } catch (MalformedException e) {
+      giveUpState(source, new UncheckedIOException(e.getMessage(), new IOException(e)));
+    } catch (RuntimeException | Error e) {
+      sound = false;
+      throw e;
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    if (writing || applied <= checkpointed) {
+      return false;
+    }
+    boolean large = bytesSinceCheckpoint >= policy.logBytes() || unsavedNanos() >= dueNanos();
+    return (wanted > checkpointed && applied >= wanted)
+        || ((large || lull || failed)
+            && returned
+            && environment.state().nanos() - restUntilNanos >= 0);
+  }
+
+  private long unsavedNanos() {
+    return stretches.replayNanos() - savedReplayNanos;
+  }
+
+  private long dueNanos() {
+    return policy.replayMs() * 1_000_000;
+  }
+
+  private void checkpoint() {
+    long start = environment.state().nanos();
+    long bytes = bytesSinceCheckpoint;
+    stretches.end();
+    long nanos = stretches.replayNanos();
+    lull = false;
+    Path folder = data.newScratch("checkpoint");
+    Checkpoint previous = newestCheckpoint;
+    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, previous, sharesFiles);
+    writing = true;
+    failed = false;
+    environment
+        .background()
+        .execute(
+            () -> {
+              try {
+                Checkpoint sealed = writer.get();
+                data.twins().renew(sealed, previous);
+                environment.raft().execute(() -> listener.checkpointed(sealed, bytes));
+                environment
+                    .state()
+                    .execute(
+                        () -> {
+                          checkpointed = Math.max(checkpointed, sealed.position());
+                          bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
+                          savedReplayNanos = Math.max(savedReplayNanos, nanos);
+                          rest((environment.state().nanos() - start) * REST_PER_CHECKPOINT);
+                        });
+              } catch (UncheckedIOException e) {
+
+                environment
+                    .state()
+                    .execute(
+                        () -> {
+                          wanted = 0;
+                          failed = true;
+                          rest(RETRY_NANOS);
+                        });
+                environment.raft().execute(() -> listener.checkpointFailed(e));
+                data.discard(folder, environment.background());
+                if (e instanceof DamagedException damage) {
+                  damaged(damage);
+                }
+              }
+            });
+  }
+
+  /** Once a burst is over, a checkpoint spares every later start its effects. */
+  private void watchForLull() {
+    if (watchingForLull || unsavedNanos() < dueNanos() / LULL_DIVISOR) {
+      return;
+    }
+    watchingForLull = true;
+    long before = stretches.replayNanos();
+    environment
+        .state()
+        .schedule(
+            LULL_MS,
+            () -> {
+              watchingForLull = false;
+              long least = dueNanos() / LULL_DIVISOR;
+              if (writing || stretches.replayNanos() - before > least / REST_PER_CHECKPOINT) {
+                watchForLull();
+              } else if (unsavedNanos() >= least) {
+                lull = true;
+                restUntilNanos = environment.state().nanos();
+                wake();
+              }
+            });
+  }
+
+  private void rest(long nanos) {
+    writing = false;
+    restUntilNanos = environment.state().nanos() + nanos;
+    wake();
+    environment.state().schedule(nanos / 1_000_000 + 1, this::wake);
+  }
+}

@@ -1,0 +1,368 @@
+package interisland.cluster.apply;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.log.Effects;
+import interisland.cluster.log.LogRecord;
+import interisland.cluster.log.Mark;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.Members;
+import interisland.cluster.log.Operation;
+import interisland.cluster.log.Operation.Batch;
+import interisland.cluster.log.Operation.Item;
+import interisland.cluster.log.Operation.Open;
+import interisland.cluster.log.ReplicatedMachine;
+import interisland.cluster.log.Tally;
+import interisland.cluster.message.StateDigest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machine and its store, as a function of the log. Each voter has one session there, which
+ * makes its batches apply once and in order. One thread owns it.
+ */
+public final class ReplicatedState {
+  /** What an entry means to the node that proposed it. */
+  public sealed interface Outcome {}
+
+  record Nothing() implements Outcome {}
+
+  record Opened(Open open, long session) implements Outcome {}
+
+  /** One result, or refusal, for each item that is not a part. */
+  record Applied(Batch batch, List<Object> results) implements Outcome {}
+
+  /** An entry that was applied here has failed on another node. */
+  record Disputed(long position, Tally.Ruling ruling) implements Outcome {}
+
+  /** The state is to be digested now. */
+  record Compared(Operation.Compare slice) implements Outcome {}
+
+  private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
+
+  private static final int SESSIONS = 1;
+  private static final int PARTS = 2;
+  private static final int TALLIES = 3;
+
+  /** The table of {@link ReplaceNotes}. */
+  static final int REPLACEMENTS = 4;
+
+  private final DataFolder data;
+  private final SwappableStore store;
+  private final ReplicatedMachine machine;
+  private Mark mark = new Mark(0, 0, List.of());
+  private @Nullable Path working;
+  private long cluster;
+  private long lastSkipped;
+
+  /** Where the stretch of entries began whose effects are being noted. */
+  private long stretchFrom;
+
+  /** It holds an entry that every node must see for itself. */
+  private boolean stretchDisputed;
+
+  public ReplicatedState(DataFolder data, SwappableStore store, ReplicatedMachine machine) {
+    this.data = data;
+    this.store = store;
+    this.machine = machine;
+  }
+
+  Store store() {
+    return store;
+  }
+
+  public Mark mark() {
+    return mark;
+  }
+
+  public void restore(Checkpoint checkpoint) {
+    Path old = working;
+    Path next = data.newScratch("state");
+    try {
+      store.replace(data.disk().openCopy(checkpoint.store(), next));
+    } catch (UncheckedIOException e) {
+      Folders.delete(next);
+      throw e;
+    }
+    working = next;
+    if (old != null) {
+      Folders.delete(old);
+    }
+    cluster = checkpoint.manifest().cluster();
+    mark = checkpoint.manifest().mark();
+    lastSkipped = 0;
+    Page.walk(
+        store,
+        Keyspace.CONSENSUS.key(TALLIES).toBytes(),
+        row -> {
+          if (Tally.decode(row.value()).ruling() == Tally.Ruling.SKIP) {
+            lastSkipped = ByteBuffer.wrap(row.key()).getLong(Keyspace.TABLE_BYTES);
+          }
+        });
+    machine.restore(checkpoint.folder(), mark.position(), mark.voters());
+    beginStretch();
+  }
+
+  long cluster() {
+    return cluster;
+  }
+
+  /** The last entry that this state has passed without its commands, or 0. */
+  long lastSkipped() {
+    return lastSkipped;
+  }
+
+  long stretchFrom() {
+    return stretchFrom;
+  }
+
+  /** About the size of the stretch's effects. */
+  long stretchBytes() {
+    return store.noted().bytes() + machine.changedBytes();
+  }
+
+  /** Gives the stretch's effects, or null if it can only be applied from the log. */
+  @Nullable Effects endStretch() {
+    byte[] changes = machine.takeChanges();
+    ByteWriter writes = store.noted().all();
+    Effects effects =
+        changes == null || writes == null || stretchDisputed
+            ? null
+            : Effects.of(cluster, stretchFrom, mark, writes, changes);
+    beginStretch();
+    return effects;
+  }
+
+  /** Takes the effects that follow {@link #mark}, at which a stretch must just have ended. */
+  void redo(Effects effects) {
+    ByteReader in = effects.contents();
+    int from = in.skip(in.count(in.remaining()));
+    store.redo(effects.bytes(), from, in.position());
+    machine.redo(in.raw(effects.start() + effects.length() - in.position()));
+    mark = effects.to();
+  }
+
+  /** Must follow a series of {@link #redo}s, in the same task. */
+  void redone() {
+    machine.redone(mark.position(), mark.voters());
+    beginStretch();
+  }
+
+  private void beginStretch() {
+    store.noted().clear();
+    stretchFrom = mark.position();
+    stretchDisputed = false;
+  }
+
+  /** Applies the entry that follows {@link #mark}. */
+  public Outcome apply(LogRecord entry) {
+    List<Member> voters = mark.voters();
+    Outcome outcome = new Nothing();
+    switch (Operation.decode(entry.operation())) {
+      case Operation.NewTerm _ -> {}
+      case Operation.Voters change -> {
+        voters = change.voters();
+        endSession(change.changed());
+        ReplaceNotes.follow(store, change);
+      }
+      case Operation.Replacing order -> ReplaceNotes.put(store, order);
+      case Open open -> outcome = open(open, entry.position());
+      case Batch batch -> outcome = run(batch, entry.position());
+      case Operation.Verdict verdict -> outcome = count(verdict);
+      case Operation.Compare slice -> {
+        // A node that was refilled answers again from this view on.
+        machine.makeView();
+        outcome = new Compared(slice);
+      }
+    }
+    pass(entry, voters);
+    return outcome;
+  }
+
+  /**
+   * Passes the entry that follows {@link #mark} without its commands. Their session ends, so that
+   * none that was proposed after them applies.
+   */
+  public Outcome skip(LogRecord entry) {
+    if (!(Operation.decode(entry.operation()) instanceof Batch batch)) {
+      return apply(entry);
+    }
+    stretchDisputed = true;
+    lastSkipped = entry.position();
+    endSession(batch.member());
+    store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
+    pass(entry, mark.voters());
+    return new Nothing();
+  }
+
+  private void pass(LogRecord entry, List<Member> voters) {
+    mark = new Mark(entry.position(), entry.term(), voters);
+    machine.applied(entry.position(), voters);
+  }
+
+  private Outcome count(Operation.Verdict verdict) {
+    stretchDisputed = true;
+    byte[] stored = store.get(tallyKey(verdict.position()));
+    Tally before = stored == null ? Tally.NONE : Tally.decode(stored);
+    if (before.ruling() != Tally.Ruling.WAIT) {
+      return new Nothing();
+    }
+    Tally after = before.after(verdict);
+    store.put(tallyKey(verdict.position()), after.encode());
+    return new Disputed(verdict.position(), after.ruling());
+  }
+
+  private static byte[] tallyKey(long position) {
+    return Keyspace.CONSENSUS.key(TALLIES).u64(position).toBytes();
+  }
+
+  /** Fixes the present state. The supplier, which must be called, writes it on any thread. */
+  public Supplier<Checkpoint> beginCheckpoint(
+      Path folder, @Nullable Checkpoint previous, boolean sharesFiles) {
+    Runnable machineFiles =
+        machine.checkpoint(folder, previous != null && sharesFiles ? previous.folder() : null);
+    Store.Save storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
+    Mark at = mark;
+    long of = cluster;
+    return () -> {
+      try {
+        storeFiles.write();
+      } finally {
+        machineFiles.run();
+      }
+      Checkpoint sealed =
+          Checkpoint.seal(data.disk(), folder, of, at, previous, file -> check(folder, file));
+      storeFiles.readBack();
+      return sealed;
+    };
+  }
+
+  private void check(Path checkpoint, Path file) {
+    if (file.startsWith(checkpoint.resolve(Checkpoint.STORE))) {
+      data.disk().checkTable(file);
+    } else {
+      try {
+        machine.check(file);
+      } catch (MalformedException e) {
+        throw new UncheckedIOException(e.getMessage(), new IOException(e));
+      }
+    }
+  }
+
+  BooleanSupplier beginSelfCheck() {
+    return machine.beginSelfCheck();
+  }
+
+  int digestTurns() {
+    return machine.digestTurns();
+  }
+
+  /** Fixes the present state. The supplier, which must be called, reads it on any thread. */
+  Supplier<StateDigest> beginDigest(Operation.Compare slice) {
+    LongSupplier outside = machine.beginDigest(slice.turn());
+    Store.Snapshot rows = store.snapshot();
+    return () -> {
+      try (rows) {
+        return StateDigest.of(slice, outside.getAsLong(), rows);
+      }
+    };
+  }
+
+  private Outcome open(Open open, long position) {
+    Session old = session(open.member());
+    if (!mark.voters().contains(open.member()) || (old != null && old.nonce() == open.nonce())) {
+      return new Nothing();
+    }
+    endSession(open.member());
+    save(open.member(), new Session(position, open.nonce(), 0, 0));
+    return new Opened(open, position);
+  }
+
+  private Outcome run(Batch batch, long position) {
+    Member member = batch.member();
+    Session session = session(member);
+    if (session == null
+        || session.id() != batch.session()
+        || session.nextBatch() != batch.number()) {
+      return new Nothing();
+    }
+    long staged = session.stagedBytes();
+    List<Object> results = new ArrayList<>(batch.items().size());
+    for (Item item : batch.items()) {
+      switch (item.kind()) {
+        case BARRIER -> results.add(position);
+        case PART -> {
+          store.put(key(PARTS, member).u64(staged).toBytes(), item.bytes());
+          staged += item.bytes().length;
+        }
+        case COMMAND -> {
+          byte[] command = staged == 0 ? item.bytes() : assemble(member, staged, item.bytes());
+          staged = 0;
+          try {
+            results.add(machine.apply(position, batch.time(), command));
+          } catch (Refusal refusal) {
+            results.add(refusal);
+          }
+        }
+      }
+    }
+    save(member, new Session(session.id(), session.nonce(), batch.number() + 1, staged));
+    return new Applied(batch, results);
+  }
+
+  private byte[] assemble(Member member, long staged, byte[] end) {
+    ByteBuffer command = ByteBuffer.allocate(Math.toIntExact(staged + end.length));
+    byte[] parts = key(PARTS, member).toBytes();
+    store.scanPrefix(parts, (_, part) -> command.put(part).hasRemaining());
+    store.deletePrefix(parts);
+    return command.put(end).array();
+  }
+
+  private void endSession(Member member) {
+    Session session = session(member);
+    if (session != null && session.stagedBytes() > 0) {
+      store.deletePrefix(key(PARTS, member).toBytes());
+    }
+    store.delete(key(SESSIONS, member).toBytes());
+  }
+
+  private @Nullable Session session(Member member) {
+    byte[] value = store.get(key(SESSIONS, member).toBytes());
+    if (value == null) {
+      return null;
+    }
+    ByteReader in = new ByteReader(value);
+    return new Session(in.varint(), in.u64(), in.varint(), in.varint());
+  }
+
+  private void save(Member member, Session session) {
+    store.put(
+        key(SESSIONS, member).toBytes(),
+        new ByteWriter()
+            .varint(session.id())
+            .u64(session.nonce())
+            .varint(session.nextBatch())
+            .varint(session.stagedBytes())
+            .toBytes());
+  }
+
+  private static ByteWriter key(int table, Member member) {
+    return Members.write(Keyspace.CONSENSUS.key(table), member);
+  }
+}

@@ -1,0 +1,137 @@
+package interisland.cluster.apply;
+
+import interisland.cluster.log.EffectLog;
+import interisland.cluster.log.Effects;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * A node's way from its start to its island's present, by the leader's {@link Effects}. It asks for
+ * them until the leader has next to none left, and the node opens its session only then. The raft
+ * loop gathers them while the state loop redoes the last, so that the slower that is, the fewer
+ * times the machine has to reload.
+ */
+public final class Return {
+  /** The most that waits here, unless one answer is larger. */
+  private static final int WINDOW_BYTES = 24 << 20;
+
+  /** Once no more than this is missing, the log is as quick. */
+  private static final int LAST_BYTES = 256 << 10;
+
+  private static final int PATIENCE_TICKS = 4;
+
+  /** Ticks that waited behind a long task come together, and count as one. */
+  private static final long LEAST_TICK_NANOS = 400_000_000;
+
+  private final long cluster;
+  private final LongSupplier nanos;
+  private final LongConsumer ask;
+  private final Deque<Effects> waiting = new ArrayDeque<>();
+  private long waitingBytes;
+  private long reached;
+  private long asked = -1;
+  private boolean askedWithNoneWaiting;
+  private boolean atEnd = true;
+  private boolean ended;
+  private int silentTicks;
+  private long tickedNanos;
+
+  /** {@code ask} asks the leader for the effects after a position. */
+  Return(long cluster, LongSupplier nanos, LongConsumer ask) {
+    this.cluster = cluster;
+    this.nanos = nanos;
+    this.ask = ask;
+  }
+
+  /** Whether the rest is to be applied from the log. */
+  synchronized boolean isOver() {
+    return ended && waiting.isEmpty();
+  }
+
+  /** The leader has no effects for this node, which goes on with those that it has. */
+  public synchronized void end() {
+    ended = true;
+  }
+
+  /** Asks again, as a message may be lost, and gives up on a leader that does not answer. */
+  public synchronized void tick() {
+    if (asked >= 0 && !ended && nanos.getAsLong() - tickedNanos >= LEAST_TICK_NANOS) {
+      ended = ++silentTicks > PATIENCE_TICKS;
+      send();
+    }
+  }
+
+  /** The question went to nobody, or another leader has come. */
+  public synchronized void askAgain() {
+    silentTicks = 0;
+    if (asked >= 0 && !ended) {
+      send();
+    }
+  }
+
+  public synchronized void received(long after, byte[] frames) {
+    if (after != asked) {
+      return;
+    }
+    List<Effects> effects = Effects.parse(cluster, frames);
+    long bytes = effects.stream().mapToLong(each -> each.length()).sum();
+    waiting.addAll(effects);
+    waitingBytes += bytes;
+    reached = effects.isEmpty() ? after : effects.getLast().to().position();
+    atEnd = bytes < EffectLog.READ_BYTES;
+    ended |= atEnd && askedWithNoneWaiting && bytes < LAST_BYTES;
+    asked = -1;
+    silentTicks = 0;
+    askAhead();
+  }
+
+  /** The committed effects that lead on from a position without a gap. */
+  synchronized List<Effects> take(long applied, long committed) {
+    List<Effects> run = new ArrayList<>();
+    long at = applied;
+    while (!waiting.isEmpty()
+        && (waiting.element().from() < at
+            || (waiting.element().from() == at
+                && waiting.element().to().position() <= committed))) {
+      Effects next = waiting.remove();
+      waitingBytes -= next.length();
+      if (next.from() == at) {
+        run.add(next);
+        at = next.to().position();
+      }
+    }
+    askAhead();
+    return run;
+  }
+
+  /** Whether the next entry must come from the log, because the effects start later. */
+  synchronized boolean hasGapAfter(long applied) {
+    return !waiting.isEmpty() && waiting.element().from() > applied;
+  }
+
+  /** Called when nothing is being redone, so that the answer is all that the node still lacks. */
+  synchronized void askForTheRest(long applied) {
+    if (asked < 0 && !ended && waiting.isEmpty()) {
+      asked = Math.max(applied, reached);
+      askedWithNoneWaiting = true;
+      send();
+    }
+  }
+
+  private void askAhead() {
+    if (asked < 0 && !ended && !atEnd && waitingBytes < WINDOW_BYTES) {
+      asked = reached;
+      askedWithNoneWaiting = false;
+      send();
+    }
+  }
+
+  private void send() {
+    tickedNanos = nanos.getAsLong();
+    ask.accept(asked);
+  }
+}

@@ -1,0 +1,172 @@
+package interisland.cluster.apply;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
+import interisland.base.store.NotedWrites;
+import interisland.base.store.Store;
+import interisland.base.time.Loop;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handle on the replicated store, which stays the same when a checkpoint replaces the contents.
+ * The state loop writes and swaps, and any thread may read.
+ */
+public final class SwappableStore implements Store {
+  private final ReadWriteLock swap = new ReentrantReadWriteLock();
+  private final NotedWrites noted = new NotedWrites();
+  private volatile @Nullable Store current;
+  private final AtomicLong generation = new AtomicLong();
+  private Runnable requireWriter = () -> {};
+
+  /** From now on, the writer's calls throw outside this loop. */
+  public void confineTo(Loop writer) {
+    requireWriter = writer::requireTurn;
+  }
+
+  /** The writes since they were last cleared. */
+  NotedWrites noted() {
+    return noted;
+  }
+
+  /** These writes are not noted again. */
+  @Override
+  public void redo(byte[] writes, int from, int to) {
+    requireWriter.run();
+    generation.incrementAndGet();
+    store().redo(writes, from, to);
+  }
+
+  @Override
+  public long generation() {
+    return generation.get();
+  }
+
+  /** Closes the old store once its readers have left. */
+  void replace(@Nullable Store next) {
+    Store old = current;
+    generation.incrementAndGet();
+    swap.writeLock().lock();
+    try {
+      current = next;
+    } finally {
+      swap.writeLock().unlock();
+    }
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    swap.readLock().lock();
+    try {
+      return store().get(key);
+    } finally {
+      swap.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    swap.readLock().lock();
+    try {
+      store().scan(from, to, visitor);
+    } finally {
+      swap.readLock().unlock();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] peek(byte[] key) {
+    swap.readLock().lock();
+    try {
+      return store().peek(key);
+    } finally {
+      swap.readLock().unlock();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] probe(byte[] key) {
+    requireWriter.run();
+    return store().probe(key);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    requireWriter.run();
+    store().put(key, value);
+    noted.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    requireWriter.run();
+    store().delete(key);
+    noted.delete(key);
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    requireWriter.run();
+    store().deleteRange(from, to);
+    noted.deleteRange(from, to);
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return store().snapshot();
+  }
+
+  @Override
+  public void onDamage(Consumer<DamagedException> listener) {
+    store().onDamage(listener);
+  }
+
+  @Override
+  public boolean reclaim() {
+    return store().reclaim();
+  }
+
+  @Override
+  public void cancelReclaiming() {
+    Store store = current;
+    if (store != null) {
+      store.cancelReclaiming();
+    }
+  }
+
+  @Override
+  public void sync() {
+    store().sync();
+  }
+
+  @Override
+  public void saveTo(Path folder) {
+    store().saveTo(folder);
+  }
+
+  @Override
+  public Save beginSave(Path folder) {
+    return store().beginSave(folder);
+  }
+
+  @Override
+  public void close() {
+    replace(null);
+  }
+
+  private Store store() {
+    Store store = current;
+    if (store == null) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+    }
+    return store;
+  }
+}

@@ -1,0 +1,168 @@
+package interisland.cluster.folder;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import interisland.base.store.UnwritableException;
+import interisland.cluster.log.Mark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A folder that holds the replicated state at one position. It never changes once sealed. */
+public record Checkpoint(Path folder, Manifest manifest) {
+  public static final String STORE = "store";
+  private static final String MANIFEST = "manifest";
+  private static final long LARGE_BYTES = 1 << 20;
+
+  /** Reads the manifest alone. */
+  public static Checkpoint read(Path folder) {
+    try {
+      return new Checkpoint(folder, Manifest.decode(Files.readAllBytes(folder.resolve(MANIFEST))));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + folder.resolve(MANIFEST), e);
+    }
+  }
+
+  /**
+   * Lists the folder's files in a manifest, reading only those not shared with the previous one.
+   * Each is checked after its checksum was taken, so that the manifest vouches for no damage.
+   */
+  public static Checkpoint seal(
+      Disk disk,
+      Path folder,
+      long cluster,
+      Mark mark,
+      @Nullable Checkpoint previous,
+      Consumer<Path> check) {
+    Map<String, Manifest.File> before = new HashMap<>();
+    if (previous != null) {
+      previous.manifest.files().forEach(file -> before.put(file.path(), file));
+    }
+    List<Manifest.File> files = new ArrayList<>();
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path file : all.filter(Files::isRegularFile).sorted().toList()) {
+        String path = folder.relativize(file).toString();
+        Manifest.File old = before.get(path);
+        if (previous != null && old != null && isSameFile(file, previous.folder.resolve(path))) {
+          files.add(old);
+        } else if (!path.equals(MANIFEST)) {
+          disk.sync(file);
+          files.add(describe(folder, path));
+          check.accept(file);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Checkpoint sealed = new Checkpoint(folder, new Manifest(cluster, mark, files));
+    sealed.writeManifest(disk);
+    return sealed;
+  }
+
+  public long position() {
+    return manifest.position();
+  }
+
+  public Path store() {
+    return folder.resolve(STORE);
+  }
+
+  /** Reads every file, and throws {@link MalformedException} for one that has changed. */
+  public Checkpoint verified() {
+    manifest.files().forEach(file -> check(file, true));
+    return this;
+  }
+
+  /** Whether all its files are as they were, and its store's tables pass their own checks. */
+  public boolean isSound(Disk disk) {
+    try {
+      verified().manifest.files().forEach(file -> disk.checkTable(folder.resolve(file.path())));
+      return true;
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** As {@link #verified}, but for the store's tables, whose damage shows row by row. */
+  public Checkpoint verifiedApartFromTables() {
+    manifest.files().stream()
+        .filter(file -> !Disk.isTable(file.path()))
+        .forEach(file -> check(file, true));
+    return this;
+  }
+
+  /** As {@link #verified}, but of a large file with checksums of its own it checks the size. */
+  public Checkpoint glanced() {
+    for (Manifest.File file : manifest.files()) {
+      // The store would take a damaged end of its write-ahead file for a torn one.
+      check(
+          file, file.size() < LARGE_BYTES || file.path().matches(STORE + "/(.*\\.log|MANIFEST.*)"));
+    }
+    return this;
+  }
+
+  /** Links one of its files into another folder, if it has that very file and it is sound. */
+  public boolean share(Manifest.File file, Path other) {
+    try {
+      if (file.size() < LARGE_BYTES || !manifest.files().contains(file)) {
+        return false;
+      }
+      check(file, true);
+      Path link = other.resolve(file.path());
+      Folders.create(requireNonNull(link.getParent()));
+      Files.createLink(link, folder.resolve(file.path()));
+      return true;
+    } catch (IOException | UncheckedIOException | MalformedException _) {
+      return false;
+    }
+  }
+
+  private void check(Manifest.File file, boolean contents) {
+    Path path = folder.resolve(file.path());
+    try {
+      if (!Files.exists(path)
+          || Files.size(path) != file.size()
+          || (contents && !describe(folder, file.path()).equals(file))) {
+        throw new MalformedException(path + " is missing or damaged");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Checks files that were copied into the folder, and makes them a durable checkpoint. */
+  public void adopt(Disk disk) {
+    verified().manifest.files().forEach(file -> disk.sync(folder.resolve(file.path())));
+    writeManifest(disk);
+  }
+
+  private void writeManifest(Disk disk) {
+    try (Stream<Path> all = Files.walk(folder)) {
+      disk.sync(Files.write(folder.resolve(MANIFEST), manifest.encode()));
+      all.filter(Files::isDirectory).forEach(disk::sync);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isSameFile(Path file, Path other) throws IOException {
+    return Files.exists(other) && Files.isSameFile(file, other);
+  }
+
+  private static Manifest.File describe(Path folder, String path) {
+    return Manifest.File.of(path, folder.resolve(path));
+  }
+}

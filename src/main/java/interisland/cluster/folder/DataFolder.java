@@ -1,0 +1,422 @@
+package interisland.cluster.folder;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import interisland.base.store.Store;
+import interisland.base.store.UnwritableException;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.SideJournal;
+import interisland.cluster.log.Stamp;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The layout of a gateway's data folder, and each step that changes it, safe against a crash. */
+public final class DataFolder {
+  /** Clients are refused below this, plus room for two checkpoints. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  /** A log and the checkpoint that it follows. */
+  public record Contents(LogStore log, Checkpoint checkpoint) {}
+
+  /** The name of the stamp until the first start. */
+  public static final long FOUNDING_STAMP = 0;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
+  private final Disk disk;
+  private final Path log;
+
+  /** A complete log that is about to take the place of the other. */
+  private final Path nextLog;
+
+  private final Path checkpoints;
+  private final Path scratch;
+  private final Path unchecked;
+  private final Path copied;
+  private final Twins twins;
+  private final Replacement replacement;
+  private final AtomicLong scratchNames = new AtomicLong();
+
+  public DataFolder(Disk disk) {
+    this.disk = disk;
+    log = disk.root().resolve("log");
+    nextLog = disk.root().resolve("next-log");
+    checkpoints = disk.root().resolve("checkpoints");
+    scratch = disk.root().resolve("scratch");
+    unchecked = disk.root().resolve("unchecked");
+    copied = disk.root().resolve("copied");
+    twins = new Twins(disk, scratch);
+    replacement =
+        new Replacement(
+            disk,
+            List.of(log, checkpoints, Stamp.folder(disk)),
+            List.of(
+                effects(),
+                SideJournal.mark(disk),
+                unchecked,
+                twins.folder(),
+                Parities.folder(disk),
+                announced()));
+  }
+
+  /** The folder of a node that is not running. */
+  public static DataFolder ofStopped(Disk disk) {
+    DataFolder data = new DataFolder(disk);
+    data.finishReplacing();
+    return data;
+  }
+
+  /** Call it before the contents are read, in case {@link #begin} was interrupted. */
+  public void finishReplacing() {
+    replacement.finish();
+  }
+
+  public Path effects() {
+    return disk.root().resolve("effects");
+  }
+
+  /**
+   * Names the founding that is under way, and goes in the step that makes any new contents count.
+   */
+  public Path announced() {
+    return disk.root().resolve("founding");
+  }
+
+  public Twins twins() {
+    return twins;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  public boolean isEmpty() {
+    return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
+  }
+
+  public void checkWritable() {
+    List.of(log, checkpoints, Stamp.folder(disk)).forEach(this::checkPermitted);
+    Path probe = Folders.create(scratch).resolve("probe");
+    try {
+      disk.sync(Files.write(probe, new byte[64 << 10]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(disk.root() + ": " + e.getMessage(), e);
+    } finally {
+      Folders.delete(probe);
+    }
+  }
+
+  private void checkPermitted(Path path) {
+    boolean folder = Files.isDirectory(path);
+    boolean permitted =
+        Files.isReadable(path) && (Files.isWritable(path) || !(folder || path.startsWith(log)));
+    if (!permitted && Files.exists(path)) {
+      throw new UncheckedIOException(
+          path + ": permission denied; give it to the node's user",
+          new AccessDeniedException(path.toString()));
+    }
+    if (folder) {
+      Folders.list(path).forEach(this::checkPermitted);
+    }
+  }
+
+  /** Makes all that the folder holds durable, which a copy of its files need not be. */
+  public void syncAll() {
+    // A file system's own lost+found may be closed to the node's user, and closing the lock's file
+    // would release the lock.
+    Folders.list(disk.root()).stream()
+        .filter(entry -> Files.isReadable(entry) && !entry.endsWith("lock"))
+        .forEach(this::syncAll);
+    disk.sync(disk.root());
+  }
+
+  private void syncAll(Path path) {
+    Folders.list(path).forEach(this::syncAll);
+    disk.sync(path);
+  }
+
+  /** Removes what an earlier process left unfinished. */
+  public void clearScratch() {
+    Folders.delete(scratch);
+  }
+
+  public void clearScratchBut(Path kept) {
+    Folders.list(scratch).stream().filter(path -> !path.equals(kept)).forEach(Folders::delete);
+  }
+
+  /** A new folder, which lasts until the next start at most. Any thread may call. */
+  public Path newScratch(String purpose) {
+    return Folders.create(scratch.resolve(purpose + "-" + scratchNames.incrementAndGet()));
+  }
+
+  /** Deletes a scratch folder in the background, or else leaves it to the next start. */
+  public void discard(Path folder, Executor background) {
+    background.execute(
+        () -> {
+          try {
+            Folders.delete(folder);
+          } catch (UncheckedIOException e) {
+            LOG.warn("could not delete {}: {}", folder, e.getMessage());
+          }
+        });
+  }
+
+  /** Oldest first. */
+  public List<Path> checkpoints() {
+    return Folders.list(checkpoints).stream()
+        .filter(path -> String.valueOf(path.getFileName()).matches("\\d{19}"))
+        .toList();
+  }
+
+  public Checkpoint newestCheckpoint() {
+    List<Path> all = checkpoints();
+    if (all.isEmpty()) {
+      throw new MalformedException("there is no checkpoint in " + checkpoints);
+    }
+    return Checkpoint.read(all.getLast());
+  }
+
+  /** Checks the contents for damage, but not whether they are the latest. */
+  public Contents open() {
+    Checkpoint checkpoint = newestCheckpoint().verified();
+    checked();
+    return open(checkpoint);
+  }
+
+  /**
+   * Leaves the large files to be checked as they are read, and by a later {@link
+   * Checkpoint#verified}, unless the last run ended before that had been {@link #checked}.
+   */
+  public Contents openQuickly() {
+    if (Files.exists(unchecked)) {
+      return open();
+    }
+    UnwritableException.during(() -> Folders.create(unchecked));
+    return open(newestCheckpoint().glanced());
+  }
+
+  public void checked() {
+    Folders.delete(unchecked);
+  }
+
+  /** See {@link Provenance}. */
+  public boolean isMarkedAsCopy() {
+    return Files.exists(copied);
+  }
+
+  public boolean isStoreMarkedAsCopy() {
+    return Files.exists(copied.resolve(Checkpoint.STORE));
+  }
+
+  public void markAsCopy(boolean storeToo) {
+    if (!isMarkedAsCopy() || storeToo != isStoreMarkedAsCopy()) {
+      Path store = Folders.create(copied).resolve(Checkpoint.STORE);
+      if (storeToo) {
+        Folders.create(store);
+      } else {
+        Folders.delete(store);
+      }
+      disk.sync(copied);
+      disk.sync(disk.root());
+    }
+  }
+
+  public void unmarkAsCopy() {
+    Folders.delete(copied);
+  }
+
+  /**
+   * Copies what the node still needs of its log into new files. Damage among the older entries,
+   * which nothing but the store's own compaction reads, is left behind. If the copy fails, the log
+   * stays as it is.
+   */
+  public Contents withLogRewritten(Contents old) {
+    try (LogStore from = old.log()) {
+      Path copy = newScratch("log");
+      try {
+        try (Store to = disk.open(copy)) {
+          from.copyAfter(old.checkpoint().manifest().mark(), to);
+        }
+        Folders.move(copy, nextLog);
+        disk.sync(disk.root());
+      } finally {
+        Folders.delete(copy);
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("could not rewrite the log: {}", e.getMessage());
+    }
+    return open(old.checkpoint());
+  }
+
+  private void takeNextLog() {
+    if (Files.exists(nextLog)) {
+      Folders.delete(log);
+      Folders.move(nextLog, log);
+      disk.sync(disk.root());
+    }
+  }
+
+  /** The log after a position, as far as it can be read, however damaged. */
+  public LogStore remainsOfLog(long after) {
+    return new LogStore(disk.gatherRemains(log, LogStore.entryKey(after + 1), newScratch("log")));
+  }
+
+  /** Has {@link Twins} mend the newest checkpoint's damaged files, and says if it did. */
+  public boolean mendCheckpoint() {
+    Checkpoint newest;
+    try {
+      newest = newestCheckpoint();
+    } catch (MalformedException | UncheckedIOException _) {
+      List<Path> all = checkpoints();
+      return !all.isEmpty() && twins.mendManifest(all.getLast(), position(all.getLast()));
+    }
+    return twins.mend(newest);
+  }
+
+  private static long position(Path checkpoint) {
+    return Long.parseLong(String.valueOf(checkpoint.getFileName()));
+  }
+
+  /**
+   * The checkpoint before the newest, if the newest is damaged, and if that one and the log can
+   * make it again.
+   */
+  public Optional<Checkpoint> standIn() {
+    List<Path> all = checkpoints();
+    if (all.size() < 2 || isSound(all.getLast()) || !isSound(all.get(all.size() - 2))) {
+      return Optional.empty();
+    }
+    Checkpoint spare = Checkpoint.read(all.get(all.size() - 2));
+    try (LogStore entries = open(spare).log()) {
+      long newest = position(all.getLast());
+      return entries.lastAtOpening() < newest ? Optional.empty() : Optional.of(spare);
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Deletes the newest checkpoint if it has a {@link #standIn}. Returns whether it did. */
+  public boolean dropDamagedCheckpoint() {
+    if (standIn().isEmpty()) {
+      return false;
+    }
+    Path damaged = checkpoints().getLast();
+    LOG.warn("{} is damaged; going back to the checkpoint before it", damaged);
+    Path bin = newScratch("damaged");
+    Folders.move(damaged, bin.resolve("checkpoint"));
+    disk.sync(checkpoints);
+    Folders.delete(bin);
+    return true;
+  }
+
+  private boolean isSound(Path checkpoint) {
+    try {
+      return Checkpoint.read(checkpoint).isSound(disk);
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** Opens the log that follows a checkpoint. */
+  public Contents open(Checkpoint checkpoint) {
+    UnwritableException.during(this::takeNextLog);
+    LogStore opened = new LogStore(disk.open(log));
+    try {
+      opened.load(checkpoint.manifest().mark());
+      return new Contents(opened, checkpoint);
+    } catch (RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** Moves a sealed checkpoint from scratch into its place. */
+  public Checkpoint publish(Checkpoint sealed) {
+    return new Checkpoint(moveInto(checkpoints, sealed), sealed.manifest());
+  }
+
+  private Path moveInto(Path shelf, Checkpoint sealed) {
+    Path target =
+        Folders.create(shelf).resolve(String.format(Locale.ROOT, "%019d", sealed.position()));
+    Folders.move(sealed.folder(), target);
+    disk.sync(shelf);
+    return target;
+  }
+
+  /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
+  public Checkpoint begin(Checkpoint sealed) {
+    return replace(sealed, FOUNDING_STAMP, false);
+  }
+
+  /** The same, from a checkpoint of its peers' that holds all that it ever acknowledged. */
+  public void refill(Checkpoint sealed, long nonce) {
+    var _ = replace(sealed, nonce, true);
+  }
+
+  private Checkpoint replace(Checkpoint sealed, long nonce, boolean refill) {
+    takeNextLog();
+    Path draft = newScratch("next");
+    Path first = moveInto(Replacement.within(draft, checkpoints), sealed);
+    try (LogStore fresh = new LogStore(disk.open(Replacement.within(draft, log)))) {
+      fresh.begin(sealed.manifest().mark(), nonce);
+      fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
+      fresh.sync();
+    }
+    if (!isEmpty()) {
+      replacement.keepOld(draft, refill);
+    }
+    replacement.commit(draft);
+    if (!refill) {
+      unmarkAsCopy();
+    }
+    return new Checkpoint(Replacement.within(checkpoints, first), sealed.manifest());
+  }
+
+  /** Sets aside what the folder holds, and leaves it empty. */
+  public void clear() {
+    Path draft = newScratch("next");
+    List.of(log, checkpoints).forEach(part -> Folders.create(Replacement.within(draft, part)));
+    replacement.keepOld(draft, false);
+    replacement.commit(draft);
+  }
+
+  /** Makes the next start, too, refuse to count on the contents, whoever vouches for them. */
+  public void distrust() {
+    Path refuted = Folders.create(refuted());
+    disk.sync(Stamp.folder(disk));
+    Folders.list(Stamp.folder(disk)).stream()
+        .filter(stamp -> !stamp.equals(refuted))
+        .forEach(Folders::delete);
+    disk.sync(Stamp.folder(disk));
+    disk.sync(disk.root());
+  }
+
+  /** Whether the other members have shown the contents to be old or wrong. */
+  public boolean isRefuted() {
+    return Files.exists(refuted());
+  }
+
+  private Path refuted() {
+    return Stamp.folder(disk).resolve("refuted");
+  }
+
+  /** The free space below which a disk is nearly full. */
+  public static long reserve(long checkpointBytesToWrite) {
+    return RESERVE_BYTES + 2 * checkpointBytesToWrite;
+  }
+}

@@ -1,0 +1,55 @@
+package interisland.cluster.log;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import interisland.base.health.Alarms.Alarm;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's knowledge of its cluster, at most half a second old.
+ *
+ * @param cluster the identity of the founding, in hexadecimal; empty if not yet known
+ * @param format see {@link ReplicatedMachine#format}
+ * @param leader the leader's name, if known
+ * @param committed the last position known to be committed
+ * @param checkpoint the position of the newest durable checkpoint
+ * @param peerAlarms the alarms of each peer that is heard, by its name
+ */
+public record ClusterStatus(
+    String cluster,
+    int format,
+    Condition condition,
+    int term,
+    @Nullable String leader,
+    long committed,
+    long applied,
+    long checkpoint,
+    boolean diskNearlyFull,
+    List<Member> voters,
+    List<Peer> peers,
+    @JsonIgnore Map<String, List<Alarm>> peerAlarms) {
+  /** Whether a node counts in quorums. */
+  public enum Condition {
+    /** It has not read its folder yet, or its disk has failed. */
+    STOPPED,
+    /** Its folder is empty, old or damaged, and it waits for a fresh checkpoint. */
+    RECOVERING,
+    RUNNING
+  }
+
+  /**
+   * Another node, as it last described itself.
+   *
+   * @param silentMs how long ago that was; -1 if never
+   * @param reads the highest format that its version reads; 0 if unknown
+   */
+  public record Peer(
+      Member member,
+      boolean reachable,
+      long silentMs,
+      Condition condition,
+      long committed,
+      boolean diskNearlyFull,
+      int reads) {}
+}

@@ -1,0 +1,344 @@
+package interisland.cluster.log;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node has promised: its entries, its term and vote, and who has started when. The raft loop
+ * owns it, and any thread may read committed entries.
+ *
+ * <p>It holds every entry above {@code base} up to {@code last}, and those up to the horizon are
+ * committed. The store keeps a prefix of its writes in a crash, so each method writes in an order
+ * that keeps this true at every step.
+ */
+public final class LogStore implements AutoCloseable {
+  private static final int ENTRY = 'e';
+  private static final int PEER = 'p';
+  private static final byte[] APPLIED = {'a'};
+  private static final byte[] BASE = {'b'};
+  private static final byte[] HORIZON = {'h'};
+  private static final byte[] SELF = {'i'};
+  private static final byte[] SKIP = {'k'};
+  private static final byte[] OWNER = {'o'};
+  private static final byte[] VOUCHED = {'w'};
+  private static final byte[] STAMP = {'s'};
+  private static final byte[] VOTE = {'v'};
+
+  /** The term, and the candidate voted for in it. */
+  public record Vote(int term, @Nullable Member candidate) {}
+
+  private final Store store;
+  private long base;
+  private int baseTerm;
+  private boolean unsynced;
+  private long appends;
+  private long lastAtOpening;
+  private long orderedSkip;
+
+  public LogStore(Store store) {
+    this.store = store;
+  }
+
+  /** Makes a new log, which follows a checkpoint. */
+  public void begin(Mark checkpoint, long nonce) {
+    restartAt(checkpoint);
+    setVote(new Vote(0, null));
+    setSelf(new Incarnation(checkpoint.position(), 0, nonce), false);
+  }
+
+  /** Reads the log, and drops it if the newest checkpoint has overtaken it. */
+  public void load(Mark checkpoint) {
+    // The stamp is the last thing that a new log gets.
+    required(STAMP);
+    ByteReader in = required(BASE);
+    base = in.u64();
+    baseTerm = in.u32();
+    if (horizon().position() < checkpoint.position()) {
+      if (termAt(checkpoint.position()) == checkpoint.term()) {
+        setHorizon(checkpoint);
+      } else {
+        restartAt(checkpoint);
+      }
+    }
+    if (termAt(checkpoint.position()) != checkpoint.term()) {
+      throw new MalformedException(
+          "the log does not follow the checkpoint at " + checkpoint.position());
+    }
+    AtomicLong last = new AtomicLong(checkpoint.position());
+    scanFrom(last.get() + 1, entry -> last.compareAndSet(entry.position() - 1, entry.position()));
+    lastAtOpening = last.get();
+    scanFrom(
+        lastAtOpening + 1, afterGap -> !last.compareAndSet(lastAtOpening, afterGap.position()));
+    if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
+      throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
+    }
+    orderedSkip = storedSkip();
+  }
+
+  /** As {@link #orderedSkip}, of a log that was not loaded. */
+  public long storedSkip() {
+    byte[] skip = store.get(SKIP);
+    return skip == null ? 0 : new ByteReader(skip).u64();
+  }
+
+  /** The last entry that {@link #load} found. */
+  public long lastAtOpening() {
+    return lastAtOpening;
+  }
+
+  /** The entry that an operator has told this node not to try, or 0. */
+  public long orderedSkip() {
+    return orderedSkip;
+  }
+
+  /** A position that this node has applied at some time. It trails by a second or two. */
+  public long onceApplied() {
+    byte[] value = store.get(APPLIED);
+    return value == null ? 0 : new ByteReader(value).u64();
+  }
+
+  public void noteApplied(long position) {
+    if (position > onceApplied()) {
+      promise(APPLIED, new ByteWriter().u64(position));
+    }
+  }
+
+  public void orderSkip(long position) {
+    promise(SKIP, new ByteWriter().u64(position));
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public long base() {
+    return base;
+  }
+
+  /** How many times entries were added since it was opened. */
+  public long appends() {
+    return appends;
+  }
+
+  public Mark horizon() {
+    return Mark.read(required(HORIZON));
+  }
+
+  /** The voters as of its last entry. It reads every entry after the horizon. */
+  public List<Member> latestVoters() {
+    Mark horizon = horizon();
+    AtomicReference<List<Member>> voters = new AtomicReference<>(horizon.voters());
+    scanFrom(
+        horizon.position() + 1,
+        entry -> {
+          if (entry.operation()[0] == Operation.VOTERS
+              && Operation.decode(entry.operation()) instanceof Operation.Voters change) {
+            voters.set(change.voters());
+          }
+          return true;
+        });
+    return voters.get();
+  }
+
+  public void setHorizon(Mark horizon) {
+    store.put(HORIZON, horizon.write(new ByteWriter()).toBytes());
+  }
+
+  public Vote vote() {
+    ByteReader in = required(VOTE);
+    return new Vote(in.u32(), in.remaining() > 0 ? Members.read(in) : null);
+  }
+
+  public void setVote(Vote vote) {
+    ByteWriter out = new ByteWriter().u32(vote.term());
+    promise(VOTE, vote.candidate() == null ? out : Members.write(out, vote.candidate()));
+  }
+
+  public @Nullable LogRecord entry(long position) {
+    byte[] value = store.get(entryKey(position));
+    return value == null ? null : decode(position, value);
+  }
+
+  /** The term of an entry or of the base; -1 if it is not held. */
+  public int termAt(long position) {
+    if (position <= base) {
+      return position == base ? baseTerm : -1;
+    }
+    LogRecord entry = entry(position);
+    return entry == null ? -1 : entry.term();
+  }
+
+  public void scanFrom(long position, Predicate<LogRecord> visitor) {
+    store.scan(
+        entryKey(position),
+        entryKey(Long.MAX_VALUE),
+        (key, value) -> visitor.test(decode(ByteBuffer.wrap(key).getLong(1), value)));
+  }
+
+  public void append(LogRecord entry) {
+    appends++;
+    unsynced = true;
+    store.put(
+        entryKey(entry.position()),
+        ByteBuffer.allocate(Integer.BYTES + entry.operation().length)
+            .putInt(entry.term())
+            .put(entry.operation())
+            .array());
+  }
+
+  public void dropFrom(long position) {
+    unsynced = true;
+    store.deleteRange(entryKey(position), entryKey(Long.MAX_VALUE));
+  }
+
+  /** Drops entries that a durable checkpoint covers. */
+  public void dropThrough(long position) {
+    int term = termAt(position);
+    if (position > base && term >= 0) {
+      long from = base;
+      setBase(position, term);
+      store.deleteRange(entryKey(from), entryKey(position + 1));
+    }
+  }
+
+  /** Durably copies all but the entries that a checkpoint covers, and reads none of those. */
+  public void copyAfter(Mark checkpoint, Store other) {
+    Page.copy(store, new byte[0], new byte[] {ENTRY}, other);
+    Page.copy(store, entryKey(checkpoint.position() + 1), new byte[] {-1}, other);
+    new LogStore(other).setBase(checkpoint.position(), checkpoint.term());
+    other.sync();
+  }
+
+  /** Begins this folder's next incarnation, unless no peer ever heard of the last. */
+  public Incarnation nextIncarnation(long nonce) {
+    ByteReader in = required(SELF);
+    Incarnation self = Incarnation.read(in);
+    if (in.u8() != 0) {
+      self = new Incarnation(self.origin(), self.count() + 1, nonce);
+      setSelf(self, false);
+    }
+    return self;
+  }
+
+  public void setSelf(Incarnation self, boolean heard) {
+    promise(SELF, self.write(new ByteWriter()).u8(heard ? 1 : 0));
+  }
+
+  public Incarnation incarnationOf(Member peer) {
+    byte[] value = store.get(peerKey(peer));
+    return value == null ? Incarnation.NONE : Incarnation.read(new ByteReader(value));
+  }
+
+  public void remember(Member peer, Incarnation incarnation) {
+    promise(peerKey(peer), incarnation.write(new ByteWriter()));
+  }
+
+  /** What it remembers of each peer. */
+  public Map<Member, Incarnation> peers() {
+    Map<Member, Incarnation> all = new HashMap<>();
+    Page.walk(
+        store,
+        new byte[] {PEER},
+        row -> {
+          ByteReader key = new ByteReader(row.key());
+          var _ = key.u8();
+          all.put(Members.read(key), Incarnation.read(new ByteReader(row.value())));
+        });
+    return all;
+  }
+
+  /** An earlier version noted no owner, but no node has ever counted itself among its peers. */
+  public boolean mayBelongTo(Member member) {
+    byte[] owner = store.get(OWNER);
+    return owner == null
+        ? !peers().containsKey(member)
+        : new ByteReader(owner).text().equals(member.name());
+  }
+
+  public void setOwner(String member) {
+    promise(OWNER, new ByteWriter().text(member));
+  }
+
+  /** Whether it counts on an operator's word, which the peers have yet to hear of. */
+  public boolean isVouched() {
+    byte[] value = store.get(VOUCHED);
+    return value != null && new ByteReader(value).u8() != 0;
+  }
+
+  public void setVouched(boolean vouched) {
+    promise(VOUCHED, new ByteWriter().u8(vouched ? 1 : 0));
+  }
+
+  public Stamp stamp() {
+    ByteReader in = required(STAMP);
+    return new Stamp(in.u64(), in.text());
+  }
+
+  public void setStamp(Stamp stamp) {
+    promise(STAMP, new ByteWriter().u64(stamp.name()).text(stamp.identity()));
+  }
+
+  /** Makes every promise so far durable. Returns whether that took the disk. */
+  public boolean sync() {
+    if (!unsynced) {
+      return false;
+    }
+    store.sync();
+    unsynced = false;
+    return true;
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void restartAt(Mark checkpoint) {
+    dropFrom(0);
+    setBase(checkpoint.position(), checkpoint.term());
+    setHorizon(checkpoint);
+  }
+
+  private void setBase(long position, int term) {
+    store.put(BASE, new ByteWriter().u64(position).u32(term).toBytes());
+    base = position;
+    baseTerm = term;
+  }
+
+  private void promise(byte[] key, ByteWriter value) {
+    unsynced = true;
+    store.put(key, value.toBytes());
+  }
+
+  private ByteReader required(byte[] key) {
+    byte[] value = store.get(key);
+    if (value == null) {
+      throw new MalformedException("the log is missing or incomplete");
+    }
+    return new ByteReader(value);
+  }
+
+  private static LogRecord decode(long position, byte[] value) {
+    ByteReader in = new ByteReader(value);
+    return new LogRecord(position, in.u32(), in.raw(in.remaining()));
+  }
+
+  public static byte[] entryKey(long position) {
+    return new ByteWriter().u8(ENTRY).u64(position).toBytes();
+  }
+
+  private static byte[] peerKey(Member peer) {
+    return Members.write(new ByteWriter().u8(PEER), peer).toBytes();
+  }
+}

@@ -1,0 +1,55 @@
+package interisland.cluster.log;
+
+import interisland.base.store.Keyspace;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An island's log, as any of its nodes uses it. Any thread may call; futures end on the state loop.
+ */
+public interface ReplicatedLog {
+  /** A node's part in its island. */
+  enum Role {
+    LEADER,
+    FOLLOWER,
+    CATCHING_UP
+  }
+
+  /**
+   * Commits a command of any size and gives the result of applying it on this node. One node's
+   * commands apply in the order proposed, each at most once, across changes of leader. Failure with
+   * the reason UNAVAILABLE leaves the outcome unknown; any other refusal changed nothing.
+   */
+  CompletableFuture<Object> propose(byte[] command);
+
+  /** Ends once this node has applied all that was committed anywhere before the call. */
+  CompletableFuture<Long> barrier();
+
+  /**
+   * Ends once a majority has applied an entry that this node has, or is applying. Until then it may
+   * fail on the others and be skipped, so promise nothing by it. Only the state loop may call.
+   */
+  default CompletableFuture<Void> witnessed(long position) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  Role role();
+
+  /**
+   * On the leader: whether a majority has applied nearly all that it has. The log does not wait for
+   * that, and a node that is far behind can serve nothing, so long work should.
+   */
+  default boolean majorityKeepsUp() {
+    return true;
+  }
+
+  /**
+   * Whether members differ in these rows of the store, and nothing says who is right. No client may
+   * be answered from them meanwhile.
+   */
+  default boolean isInDoubt(Keyspace rows) {
+    return false;
+  }
+
+  /** Whether this node or the leader is too short of disk to take on more from clients. */
+  boolean diskNearlyFull();
+}

@@ -1,0 +1,54 @@
+package interisland.cluster.log;
+
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+
+/**
+ * Ties a log to the very files that it was written in. The log records the identity of an empty
+ * file, which is replaced as the log grows. A copy has a file of another identity, and a log that
+ * lost its tail names a file that is gone.
+ */
+public record Stamp(long name, String identity) {
+  /** Creates a durable stamp file. */
+  public static Stamp create(Disk disk, long name) {
+    return create(disk, folder(disk), name);
+  }
+
+  /** The file keeps its identity when this folder is renamed. */
+  public static Stamp create(Disk disk, Path folder, long name) {
+    Path file = Folders.create(folder).resolve(HexFormat.of().toHexDigits(name));
+    try {
+      disk.sync(Files.write(file, new byte[0]));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    disk.sync(folder);
+    return new Stamp(name, disk.identity(file));
+  }
+
+  public static Path folder(Disk disk) {
+    return disk.root().resolve("stamps");
+  }
+
+  public boolean isIntact(Disk disk) {
+    return Files.exists(file(disk)) && disk.identity(file(disk)).equals(identity);
+  }
+
+  /** Makes this the log's stamp, and the only one. */
+  public void apply(Disk disk, LogStore log) {
+    log.setStamp(this);
+    log.sync();
+    Folders.list(folder(disk)).stream()
+        .filter(file -> !file.equals(file(disk)))
+        .forEach(Folders::delete);
+  }
+
+  private Path file(Disk disk) {
+    return folder(disk).resolve(HexFormat.of().toHexDigits(name));
+  }
+}

@@ -1,0 +1,315 @@
+package interisland.cluster.member;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.cluster.apply.Applier;
+import interisland.cluster.apply.FailedEntries;
+import interisland.cluster.apply.Proposer;
+import interisland.cluster.apply.ReplicatedState;
+import interisland.cluster.apply.SwappableStore;
+import interisland.cluster.apply.Witnesses;
+import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.ClusterStatus;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.Operation;
+import interisland.cluster.log.Operation.Item;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.log.ReplicatedMachine;
+import interisland.cluster.log.SideJournal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's share of its island's log. Build it, give {@link #store} to the machine, and {@link
+ * #start}. Any thread may call, and futures end on the state loop.
+ */
+public final class ClusterNode implements ReplicatedLog {
+  /** The largest command. */
+  public static final int MAX_COMMAND_BYTES = Proposer.MAX_COMMAND_BYTES;
+
+  private final Member self;
+  private final List<Member> seeds;
+  private final Environment environment;
+  private final CheckpointPolicy policy;
+  private final SwappableStore store = new SwappableStore();
+  private final Proposer proposer;
+  private final long seed;
+  private volatile @Nullable Participant participant;
+  private SideJournal sideJournal = SideJournal.NONE;
+  private LongConsumer withholder = _ -> {};
+  private Runnable stranded = () -> {};
+
+  /**
+   * Builds a node that is not yet started.
+   *
+   * @param seeds the members in the config, through whom an empty node finds its island
+   */
+  public ClusterNode(
+      Member self, List<Member> seeds, Environment environment, CheckpointPolicy policy) {
+    this.self = self;
+    this.seeds = List.copyOf(seeds);
+    this.environment = environment;
+    this.policy = policy;
+    seed = environment.random().nextLong();
+    proposer =
+        new Proposer(
+            self,
+            environment,
+            this::toLeader,
+            new Proposer.Progress() {
+              @Override
+              public long committed() {
+                return started().applier().committed();
+              }
+
+              @Override
+              public long applied() {
+                return started().applier().applied();
+              }
+
+              @Override
+              public boolean isHalted() {
+                return started().isHalted();
+              }
+            });
+  }
+
+  /** The replicated store. It refuses as UNAVAILABLE until the machine's first restore. */
+  public Store store() {
+    return store;
+  }
+
+  /** Returns at once. The machine is restored as soon as there is a checkpoint to trust. */
+  public void start(ReplicatedMachine machine) {
+    start(machine, () -> CompletableFuture.completedFuture(status().voters()));
+  }
+
+  /**
+   * Starts a node whose readers count quorums of their own. As leader it changes the voters only
+   * after {@code shownVoters} has given the present ones, so readers are never two changes behind.
+   */
+  public void start(
+      ReplicatedMachine machine, Supplier<CompletableFuture<List<Member>>> shownVoters) {
+    store.confineTo(environment.state());
+    DataFolder data = new DataFolder(environment.disk());
+    ReplicatedState state = new ReplicatedState(data, store, machine);
+    FailedEntries failures =
+        new FailedEntries(
+            self,
+            environment,
+            this::giveVerdict,
+            () -> environment.raft().execute(() -> started().overruled()));
+    Witnesses witnesses =
+        new Witnesses(
+            self,
+            environment.state(),
+            state,
+            (to, message) -> started().send(to, message),
+            this::hearsMajority);
+    Participant created =
+        new Participant(
+            self,
+            seeds,
+            environment,
+            policy,
+            data,
+            proposer,
+            (comparer, listener) ->
+                new Applier(
+                    data,
+                    environment,
+                    policy,
+                    state,
+                    proposer,
+                    failures,
+                    comparer,
+                    witnesses,
+                    listener),
+            shownVoters,
+            sideJournal,
+            withholder,
+            stranded,
+            seed);
+    participant = created;
+    environment.raft().execute(created::start);
+  }
+
+  /**
+   * Ends once this node, as a voter, has applied an entry that was committed after it started. The
+   * value is that entry's position, which is past all that any node had applied at the start.
+   */
+  public CompletableFuture<Long> joined() {
+    return proposer.joined().copy();
+  }
+
+  /** Call it before the start. */
+  public void countOn(SideJournal journal) {
+    sideJournal = journal;
+  }
+
+  /**
+   * Call it before the start. Once this node's state is found to be wrong, or its zones are in
+   * doubt, the listener hears on the state loop through which position its views must not be shown.
+   * Each call replaces the last.
+   */
+  public void onAstray(LongConsumer listener) {
+    withholder = listener;
+  }
+
+  /**
+   * Call it before the start. The listener runs on the state loop, again and again, while this node
+   * has applied all that it has and the island goes on under a leader whom it cannot hear or reach.
+   */
+  public void onCutOff(Runnable listener) {
+    stranded = listener;
+  }
+
+  @Override
+  public CompletableFuture<Object> propose(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      return proposer.refuse(
+          new Refusal(
+              Refusal.Reason.TOO_LARGE,
+              "a change may take at most " + (MAX_COMMAND_BYTES >> 20) + " MiB"));
+    }
+    return submit(new Item(Item.Kind.COMMAND, command));
+  }
+
+  /** Costs a log entry, shared with whatever else is proposed at the time. */
+  @Override
+  public CompletableFuture<Long> barrier() {
+    return submit(new Item(Item.Kind.BARRIER, new byte[0])).thenApply(Long.class::cast);
+  }
+
+  @Override
+  public CompletableFuture<Void> witnessed(long position) {
+    return started().applier().witnesses().await(position);
+  }
+
+  private boolean hearsMajority() {
+    ClusterStatus now = status();
+    long heard =
+        now.peers().stream()
+            .filter(peer -> peer.reachable() && now.voters().contains(peer.member()))
+            .filter(peer -> peer.condition() == Condition.RUNNING)
+            .count();
+    return heard >= now.voters().size() / 2;
+  }
+
+  @Override
+  public Role role() {
+    Participant part = participant;
+    if (part == null
+        || part.condition() != Condition.RUNNING
+        || !proposer.isCurrent()
+        || !part.status().voters().contains(self)) {
+      return Role.CATCHING_UP;
+    }
+    return part.leads() ? Role.LEADER : Role.FOLLOWER;
+  }
+
+  @Override
+  public boolean majorityKeepsUp() {
+    return started().majorityKeepsUp();
+  }
+
+  @Override
+  public boolean isInDoubt(Keyspace rows) {
+    Participant part = participant;
+    return part != null && part.dissent().covers(rows);
+  }
+
+  @Override
+  public boolean diskNearlyFull() {
+    Participant part = participant;
+    return part != null && part.diskNearlyFull();
+  }
+
+  public ClusterStatus status() {
+    return started().status();
+  }
+
+  /** Makes a running node a voter, once it has caught up. Gives the voters after the change. */
+  public CompletableFuture<List<Member>> add(Member member) {
+    return changeMembers(null, member);
+  }
+
+  /** Removes a voter, running or not, unless that would leave no running majority. */
+  public CompletableFuture<List<Member>> remove(String name) {
+    return changeMembers(name, null);
+  }
+
+  /** Waits until a new node has caught up, and gives it a voter's place. */
+  public CompletableFuture<List<Member>> replace(String name, Member member) {
+    return changeMembers(name, member);
+  }
+
+  /** A checkpoint that holds all that was committed before this call. */
+  public CompletableFuture<PinnedCheckpoint> pinCheckpoint() {
+    return onStateLoop(
+        CompletableFuture.completedFuture(true)
+            .thenComposeAsync(started()::pin, environment.raft()));
+  }
+
+  /** Has the node check its checkpoint now, and mend it if need be. Any thread may call. */
+  public void scrub() {
+    environment.raft().execute(started()::scrub);
+  }
+
+  /** Leaves the log and closes the stores. A node may as well be killed. */
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.runAsync(() -> started().close(), environment.raft())
+        .thenRunAsync(store::close, environment.state());
+  }
+
+  private void toLeader(byte[] operation) {
+    started().forward(operation);
+  }
+
+  /** The format cannot rise past an entry that fails, so this asks only who is running. */
+  private void giveVerdict(Operation.Verdict verdict) {
+    if (status().peers().stream().noneMatch(peer -> peer.reachable() && peer.reads() == 1)) {
+      toLeader(verdict.encode());
+    }
+  }
+
+  private CompletableFuture<Object> submit(Item item) {
+    Participant part = participant;
+    if (part == null || part.condition() == Condition.RECOVERING) {
+      return proposer.refuse(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up"));
+    }
+    if (part.condition() == Condition.STOPPED && part.diskNearlyFull()) {
+      return proposer.refuse(new Refusal(Refusal.Reason.DISK_FULL, "this node's disk is full"));
+    }
+    List<Member> voters = part.status().voters();
+    if (!voters.isEmpty() && !voters.contains(self)) {
+      return proposer.refuse(new Refusal(Refusal.Reason.UNAVAILABLE, "this node is not a member"));
+    }
+    return proposer.submit(item);
+  }
+
+  private CompletableFuture<List<Member>> changeMembers(
+      @Nullable String leaving, @Nullable Member joining) {
+    CompletableFuture<List<Member>> done = new CompletableFuture<>();
+    environment.raft().execute(() -> started().changeMembers(leaving, joining, done));
+    return onStateLoop(done);
+  }
+
+  private <T> CompletableFuture<T> onStateLoop(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, environment.state());
+  }
+
+  private Participant started() {
+    return requireNonNull(participant, "the node has not been started");
+  }
+}

@@ -1,0 +1,774 @@
+package interisland.cluster.member;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
+import interisland.base.store.UnwritableException;
+import interisland.cluster.apply.Applier;
+import interisland.cluster.apply.Comparer;
+import interisland.cluster.apply.Proposer;
+import interisland.cluster.apply.Provenance;
+import interisland.cluster.apply.Return;
+import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.folder.CheckpointStore;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.ClusterStatus;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.EffectLog;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.NodeAlarm;
+import interisland.cluster.log.Operation;
+import interisland.cluster.log.ReplicatedMachine;
+import interisland.cluster.log.SideJournal;
+import interisland.cluster.message.Dissent;
+import interisland.cluster.message.PeerInbox;
+import interisland.cluster.message.PeerMessage;
+import interisland.cluster.message.Peers;
+import interisland.cluster.raft.RaftClock;
+import interisland.cluster.raft.RaftDriver;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in the log, on the raft loop. It runs Raft only over a folder that it trusts.
+ *
+ * <pre>
+ * STOPPED    -> RUNNING     the folder is sound, and is the one that it last ran on
+ * STOPPED    -> RECOVERING  it is empty, damaged, a copy or another member's
+ * RUNNING    -> RECOVERING  a peer remembers more of this node than the folder does
+ * RUNNING    -> RECOVERING  its state is not the majority's, or is damaged for a second time
+ * RUNNING    -> STOPPED     the disk failed; tried again once it has room
+ * RECOVERING -> RUNNING     a fresh checkpoint has replaced the folder
+ * </pre>
+ *
+ * A fresh checkpoint follows an entry that was proposed after this node fell silent. A majority
+ * committed that entry without it, so the checkpoint holds all that it may have acknowledged, and
+ * no vote that it has forgotten can still elect a leader who lacks any of that.
+ */
+final class Participant implements RaftDriver.Owner, Applier.Listener {
+  private static final int TICK_MS = 500;
+
+  private static final int RETRY_TICKS = 4;
+
+  /** Over twice {@link Peers#FRESH_MS}, so that of two who would leave, one hears the other. */
+  private static final int LEAVE_TICKS = 3;
+
+  private static final long MAX_EFFECT_BYTES = 1L << 30;
+
+  /** How many entries a majority may have yet to apply while long work goes on. */
+  private static final int LEAD_ENTRIES = 24;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+
+  private final Member self;
+  private final Environment environment;
+  private final CheckpointPolicy policy;
+  private final DataFolder data;
+  private final Proposer proposer;
+  private final SideJournal sideJournal;
+  private final LongConsumer withholder;
+  private final Runnable stranded;
+  private final Applier applier;
+  private final Provenance provenance;
+  private final Dissent dissent = new Dissent(this::withhold);
+  private final Comparer comparer;
+  private final Scrubber scrubber;
+  private final Reclaimer reclaimer;
+  private final RandomGenerator random;
+  private final RaftClock clock;
+  private final Peers peers;
+  private final CheckpointStore checkpoints;
+  private final CheckpointSender sender;
+  private final MemberChanges changes;
+  private final CatchUp catchUp;
+  private final StatusReporter standing;
+  private final Alarms alarms;
+
+  private volatile Condition condition = Condition.STOPPED;
+  private volatile long leadsFrom = Long.MAX_VALUE;
+  private volatile long appliedByMajority;
+  private volatile @Nullable Member leader;
+
+  private @Nullable LogStore log;
+  private @Nullable RaftDriver raft;
+  private @Nullable Restamper restamper;
+  private int term;
+
+  private long ticks;
+  private long retryTick;
+  private long leaveTick;
+
+  /** For a folder that was vouched for, until it has a leader. */
+  private @Nullable Objections objections;
+
+  private boolean closed;
+
+  /** Whether damage has been met since the folder began. */
+  private boolean damagedBefore;
+
+  /** What is wrong with the state, until the node has left the log to be refilled. */
+  private @Nullable String astray;
+
+  /** The last position of a state that was given up as wrong. The state loop owns it. */
+  private long wrongThrough = -1;
+
+  Participant(
+      Member self,
+      List<Member> seeds,
+      Environment environment,
+      CheckpointPolicy policy,
+      DataFolder data,
+      Proposer proposer,
+      BiFunction<Comparer, Applier.Listener, Applier> applier,
+      Supplier<CompletableFuture<List<Member>>> shownVoters,
+      SideJournal sideJournal,
+      LongConsumer withholder,
+      Runnable stranded,
+      long seed) {
+    this.self = self;
+    this.environment = environment;
+    this.policy = policy;
+    this.data = data;
+    this.proposer = proposer;
+    this.sideJournal = sideJournal;
+    this.withholder = withholder;
+    this.stranded = stranded;
+    random = new SplittableRandom(seed);
+    clock = new RaftClock(environment.raft());
+    peers = new Peers(self, seeds, environment);
+    checkpoints = new CheckpointStore(data, environment);
+    sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
+    changes =
+        new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
+    catchUp =
+        new CatchUp(data, environment, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+    standing = new StatusReporter(self, environment, peers, checkpoints);
+    alarms = environment.alarms();
+    provenance = new Provenance(data);
+    comparer =
+        new Comparer(self, environment, peers, provenance, dissent, this::outvoted, this::reapply);
+    this.applier = applier.apply(comparer, this);
+    scrubber = new Scrubber(data, environment, this.applier, this::pin);
+    reclaimer = new Reclaimer(environment, this.applier.store(), this::pinNew);
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  /** Any thread may call this and the next seven. */
+  Condition condition() {
+    return condition;
+  }
+
+  boolean diskNearlyFull() {
+    return standing.diskNearlyFull();
+  }
+
+  Dissent dissent() {
+    return dissent;
+  }
+
+  /** Whether this node leads, and has applied all that earlier leaders committed. */
+  boolean leads() {
+    return applier.applied() >= leadsFrom;
+  }
+
+  /** A node that is returning waits for a leader's effects, even where its log is committed. */
+  boolean isHalted() {
+    return condition != Condition.RUNNING || (leader == null && applier.isReturning());
+  }
+
+  boolean majorityKeepsUp() {
+    return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
+  }
+
+  /** Sends an operation on its way to the log. A follower's caller does so itself. */
+  void forward(byte[] operation) {
+    Member to = leader;
+    if (to == null || to.equals(self)) {
+      environment.raft().execute(() -> toLeader(new PeerMessage.Forward(operation)));
+    } else {
+      peers.send(to, new PeerMessage.Forward(operation));
+    }
+  }
+
+  ClusterStatus status() {
+    return standing.status();
+  }
+
+  void start() {
+    guarded(data::clearScratch);
+    new PeerInbox(self, environment, peers, this::guarded, this::handle).listen(this::hungUp);
+    guarded(this::tick);
+    environment.raft().repeat(TICK_MS, () -> guarded(this::tick));
+  }
+
+  void close() {
+    closed = true;
+    stop(Condition.STOPPED);
+  }
+
+  void toLeader(PeerMessage message) {
+    Member to = leader != null ? leader : peers.claimedLeader();
+    if (self.equals(to)) {
+      guarded(() -> handle(self, message));
+    } else if (to != null) {
+      peers.send(to, message);
+    }
+  }
+
+  void changeMembers(
+      @Nullable String leaving, @Nullable Member joining, CompletableFuture<List<Member>> done) {
+    // A replacement depends on the format, which a node learns from its state.
+    boolean tooEarly = leaving != null && joining != null && applier.applied() == 0;
+    changes.begin(
+        random.nextLong(), tooEarly ? List.of() : standing.voters(raft), leaving, joining, done);
+  }
+
+  /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
+  CompletableFuture<PinnedCheckpoint> pin(boolean fresh) {
+    if (!fresh) {
+      return checkpoints.pinAtLeast(0);
+    }
+    return sideJournal
+        .gather()
+        .get()
+        .thenCompose(_ -> pinNew())
+        .whenCompleteAsync((_, _) -> {}, environment.raft());
+  }
+
+  void scrub() {
+    scrubber.hurry();
+  }
+
+  private CompletableFuture<PinnedCheckpoint> pinNew() {
+    return proposer
+        .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))
+        .whenCompleteAsync((_, _) -> {}, environment.raft())
+        .thenCompose(
+            position -> {
+              if (condition != Condition.RUNNING) {
+                throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log");
+              }
+              applier.requestCheckpoint((Long) position);
+              return checkpoints.pinAtLeast((Long) position);
+            });
+  }
+
+  @Override
+  public void send(Member to, PeerMessage message) {
+    peers.send(to, message);
+  }
+
+  @Override
+  public long applied() {
+    return applier.applied();
+  }
+
+  @Override
+  public boolean hasRoom(Member member) {
+    return standing.hasRoom(member);
+  }
+
+  @Override
+  public boolean mayCountFor(Member peer) {
+    return objections == null || objections.allow(peer, environment.raft().nanos());
+  }
+
+  @Override
+  public void stepped() {
+    RaftDriver driver = requireNonNull(raft);
+    appliedByMajority = driver.appliedByMajority();
+    applier.commit(driver.committed());
+    if (driver.term() != term || !Objects.equals(driver.leader(), leader)) {
+      term = driver.term();
+      leader = driver.leader();
+      leadsFrom = driver.isLeader() ? driver.last() : Long.MAX_VALUE;
+      if (leader != null) {
+        LOG.info("{} leads in term {}", leader.name(), term);
+        if (objections != null) {
+          objections = null;
+          environment.raft().execute(() -> guarded(this::endVouching));
+        }
+        environment.state().execute(proposer::resend);
+        applier.onReturn(Return::askAgain);
+      }
+      report();
+    }
+  }
+
+  private void endVouching() {
+    if (log != null && objections == null) {
+      log.setVouched(false);
+    }
+  }
+
+  @Override
+  public void cutOff() {
+    environment
+        .state()
+        .execute(
+            () -> {
+              if (proposer.isCurrent() && applier.applied() >= applier.committed()) {
+                proposer.giveUp("this node is cut off from its island's leader; try another");
+                stranded.run();
+              }
+            });
+  }
+
+  @Override
+  public void cannotHear(Member follower) {
+    if (leads()) {
+      peers.send(follower, new PeerMessage.Unheard());
+    }
+  }
+
+  @Override
+  public void forgot() {
+    distrust("lacks entries that this node acknowledged to the leader");
+  }
+
+  void overruled() {
+    guarded(() -> leaveAstray("holds the effects of a log entry that its island gave up"));
+  }
+
+  private void outvoted(String why) {
+    if (astray == null) {
+      leaveTick = ticks + 1 + LEAVE_TICKS;
+    }
+    astray = why;
+    withhold();
+    guarded(this::leaveIfAstray);
+  }
+
+  private void withhold() {
+    boolean all = astray != null || dissent.coversZones();
+    environment.state().execute(() -> withholder.accept(all ? Long.MAX_VALUE : wrongThrough));
+  }
+
+  private void reapply() {
+    var _ = checkpoints.pinAtLeast(0).thenAccept(applier::reapply);
+  }
+
+  /** While the others have no majority to refill it, the island needs this node's log. */
+  private void leaveIfAstray() {
+    if (astray == null) {
+      return;
+    }
+    NodeAlarm.ASTRAY.report(alarms, self, astray);
+    if (condition == Condition.RECOVERING
+        || (ticks >= leaveTick && standing.othersAreAMajority())) {
+      leaveAstray("has a state that " + astray);
+      report();
+    } else if (raft != null) {
+      raft.stepAside();
+    }
+  }
+
+  private void leaveAstray(String why) {
+    astray = null;
+    distrust(why);
+    environment.state().execute(() -> wrongThrough = applier.applied());
+    comparer.endDispute();
+    withhold();
+  }
+
+  @Override
+  public void removed() {
+    guarded(this::startRaft);
+  }
+
+  @Override
+  public void failed(RuntimeException cause) {
+    LOG.debug("leaving the log", cause);
+    if (cause instanceof DamagedException) {
+      if (damagedBefore && standing.othersAreAMajority()) {
+        awaitCheckpoint("is damaged (" + cause.getMessage() + ")");
+        return;
+      }
+      damagedBefore = true;
+    }
+    NodeAlarm.DISK_FAILED.raise(alarms, self, cause.getMessage());
+    retryTick = ticks + RETRY_TICKS;
+    stop(Condition.STOPPED);
+  }
+
+  @Override
+  public void failed(LogStore source, RuntimeException cause) {
+    if (source.equals(log)) {
+      failed(cause);
+    }
+  }
+
+  @Override
+  public void checkpointed(Checkpoint sealed, long logBytes) {
+    if (log == null || sealed.position() <= checkpoints.position()) {
+      data.discard(sealed.folder(), environment.background());
+      return;
+    }
+    guarded(
+        () -> {
+          Checkpoint published = data.publish(sealed);
+          applier.published(published);
+          checkpoints.add(published, logBytes);
+          NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
+          trimLog();
+        });
+  }
+
+  @Override
+  public void wantsEffects(long after) {
+    if (self.equals(leader)) {
+      applier.onReturn(Return::end);
+    } else if (leader != null) {
+      peers.send(leader, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
+    }
+  }
+
+  @Override
+  public void checkpointFailed(RuntimeException cause) {
+    NodeAlarm.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
+    checkpoints.failWaiters(
+        cause instanceof DamagedException
+            ? new Refusal(
+                Refusal.Reason.UNAVAILABLE,
+                cause.getMessage() + "; the gateway now tries to mend it. Try again in a minute")
+            : new Refusal(Refusal.Reason.DISK_FULL, "no checkpoint: " + cause.getMessage()));
+  }
+
+  private void guarded(Runnable work) {
+    try {
+      if (!closed) {
+        work.run();
+      }
+    } catch (UncheckedIOException e) {
+      failed(e);
+    }
+  }
+
+  private void tick() {
+    ticks++;
+    standing.measureDisk();
+    checkpoints.allowSpare(!standing.wantsRoom());
+    if (condition == Condition.STOPPED && ticks >= retryTick && mayStart()) {
+      open();
+    }
+    if (objections != null) {
+      objections.look(environment.raft().nanos());
+    }
+    catchUp.tick();
+    if (leader != null && !catchUp.isFetching()) {
+      applier.onReturn(Return::tick);
+    }
+    applier
+        .effects()
+        .keep(
+            standing.ownDiskNearlyFull()
+                ? 0
+                : Math.clamp(checkpoints.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
+            checkpoints.position());
+    LogStore source = log;
+    if (source != null) {
+      scrubber.tick(checkpoints.bytes(), damage -> failed(source, damage));
+    }
+    leaveIfAstray();
+    comparer.tick(standing.voters(raft));
+    compareIfDue();
+    recover();
+    makeRoom();
+    if (restamper != null) {
+      restamper.tick(applier.applied());
+    }
+    sender.tick();
+    changes.tick(standing.voters(raft));
+    report();
+  }
+
+  /** A node that has never joined answers nothing, so it loses nothing by a try. */
+  private boolean mayStart() {
+    return standing.hasRoomToStart() || !proposer.joined().isDone();
+  }
+
+  private void makeRoom() {
+    if (raft != null && standing.wantsRoom()) {
+      reclaimer.tick(requireNonNull(log).store(), checkpoints.bytesToWrite());
+    }
+    if (standing.ownDiskNearlyFull()) {
+      trimLog();
+      environment.state().execute(applier.effects()::trim);
+      if (raft != null && standing.majorityHasRoom(raft.voters())) {
+        raft.stepAside();
+      }
+    }
+  }
+
+  private void compareIfDue() {
+    if (raft == null || !leads()) {
+      return;
+    }
+    if (raft.voters().size() == 1) {
+      comparer.leftAlone();
+    } else {
+      Operation.Compare slice = comparer.due(applier.applied(), raft.last());
+      if (slice != null) {
+        raft.append(slice.encode());
+      }
+    }
+  }
+
+  private void open() {
+    // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
+    data.checkWritable();
+    data.finishReplacing();
+    DataFolder.Contents contents;
+    try {
+      if (data.isEmpty()) {
+        awaitCheckpoint("is empty");
+        return;
+      }
+      peers.setCluster(data.newestCheckpoint().manifest().cluster());
+      contents = retryTick > 0 ? data.open() : data.openQuickly();
+      if (retryTick > 0 && !standing.ownDiskNearlyFull()) {
+        contents = data.withLogRewritten(contents);
+      }
+      scrubber.opened();
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException e) {
+      if (data.mendCheckpoint() || data.dropDamagedCheckpoint()) {
+        open();
+      } else {
+        awaitCheckpoint("is damaged (" + e.getMessage() + ")");
+      }
+      return;
+    }
+    LogStore opened = contents.log();
+    log = opened;
+    peers.recall(opened);
+    if (!opened.mayBelongTo(self)) {
+      awaitCheckpoint("is another member's");
+      return;
+    }
+    if (data.isRefuted() || !opened.stamp().isIntact(environment.disk())) {
+      awaitCheckpoint("is not the one that it last ran on");
+      return;
+    }
+    Optional<String> damage = sideJournal.damage().get();
+    if (damage.isPresent()) {
+      awaitCheckpoint(NodeAlarm.DAMAGED_JOURNAL, damage.get());
+      return;
+    }
+    opened.setOwner(self.name());
+    restamper = new Restamper(opened, environment, peers, random, this::failed);
+    checkpoints.reset(contents.checkpoint());
+    if (retryTick > 0) {
+      // What failed may have been a read of older entries, which a start does not check.
+      opened.dropThrough(checkpoints.position());
+    }
+    comparer.reset(checkpoints.position());
+    applier.load(opened, contents.checkpoint(), checkpoints.pin(contents.checkpoint()));
+    condition = Condition.RUNNING;
+    NodeAlarm.DISK_FAILED.clear(alarms, self);
+    NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
+    objections = opened.isVouched() ? new Objections(peers, opened.latestVoters()) : null;
+    startRaft();
+  }
+
+  private void startRaft() {
+    raft =
+        new RaftDriver(
+            self, requireNonNull(log), environment.raft(), clock, random.nextLong(), this);
+    raft.start();
+  }
+
+  private void stop(Condition next) {
+    condition = next;
+    leadsFrom = Long.MAX_VALUE;
+    leader = null;
+    objections = null;
+    if (raft != null) {
+      raft.stop();
+      raft = null;
+    }
+    if (restamper != null) {
+      restamper.stop();
+      restamper = null;
+    }
+    applier.unload();
+    peers.detach();
+    sender.endAll();
+    checkpoints.failWaiters(new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log"));
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+  }
+
+  private void distrust(String why) {
+    awaitCheckpoint(why);
+    try {
+      data.distrust();
+    } catch (UncheckedIOException e) {
+      LOG.warn("could not mark the data folder as old: {}", e.getMessage());
+    }
+  }
+
+  private void awaitCheckpoint(String why) {
+    awaitCheckpoint(NodeAlarm.UNTRUSTED_FOLDER, why);
+  }
+
+  private void awaitCheckpoint(NodeAlarm alarm, String why) {
+    stop(Condition.RECOVERING);
+    NodeAlarm.DISK_FAILED.clear(alarms, self);
+    alarm.raise(alarms, self, why);
+  }
+
+  private void recover() {
+    Member source = condition == Condition.RECOVERING ? peers.claimedLeader() : null;
+    if (source != null) {
+      catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), true));
+    }
+  }
+
+  private void install(Checkpoint copy, boolean fresh) {
+    if (fresh && condition == Condition.RECOVERING) {
+      provenance.copying();
+      data.refill(copy, random.nextLong());
+      damagedBefore = false;
+    } else if (!fresh
+        && raft != null
+        && copy.position() > (proposer.isCurrent() ? raft.committed() : reached())) {
+      provenance.copying();
+      data.publish(copy);
+    } else {
+      return;
+    }
+    LOG.info("installed the checkpoint at {}", copy.position());
+    stop(Condition.STOPPED);
+    open();
+    report();
+  }
+
+  private void hungUp(Member peer) {
+    if (raft != null) {
+      raft.suspect(peer);
+    }
+  }
+
+  private void handle(Member from, PeerMessage message) {
+    RaftDriver driver = raft;
+    switch (message) {
+      case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
+          distrust("is older than " + from.name() + " remembers");
+      case PeerMessage.Hello hello -> {
+        if (standing.voters(driver).contains(from)) {
+          comparer.greeted(from, hello.doubt());
+        }
+        recover();
+      }
+      case PeerMessage.Offer offer -> catchUp.offered(offer);
+      case PeerMessage.Chunk chunk -> catchUp.received(chunk);
+      case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
+      case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
+      case PeerMessage.AskApplied ask ->
+          environment.state().execute(() -> applier.witnesses().heard(from, ask));
+      case PeerMessage.HasApplied reply ->
+          environment.state().execute(() -> applier.witnesses().heard(from, reply));
+      default -> {
+        if (driver != null) {
+          handleRunning(from, message, driver);
+        }
+      }
+    }
+  }
+
+  private void handleRunning(Member from, PeerMessage message, RaftDriver driver) {
+    switch (message) {
+      case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
+      case PeerMessage.Unheard _ -> driver.unheardBy(from);
+      case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
+      case PeerMessage.Behind(long base) when driver.committed() < base ->
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.WantEffects want -> peers.send(from, answer(want));
+      case PeerMessage.EffectFrames(long after, byte[] frames) -> {
+        if (frames.length > 0 && applier.isReturning()) {
+          provenance.copying();
+        }
+        applier.onReturn(way -> way.received(after, frames));
+      }
+      case PeerMessage.Shortcut(long checkpoint)
+          when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.Fetch request when astray == null -> sender.fetch(from, request);
+      case PeerMessage.Read read -> sender.read(from, read);
+      case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
+      case PeerMessage.Digest digest -> comparer.heard(from, digest);
+      case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
+      case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
+      case PeerMessage.AskNoted ask when leads() ->
+          changes.asked(from, ask, driver, applier.store());
+      case PeerMessage.Change change when driver.isLeader() ->
+          changes.asked(from, change, driver, requireNonNull(log).base());
+      default -> {}
+    }
+  }
+
+  private PeerMessage answer(PeerMessage.WantEffects want) {
+    if (comparer.isDisputed() || astray != null) {
+      // The node must hear of the doubt before it answers clients.
+      report();
+      // A node that applies the log itself can settle who is right.
+      return new PeerMessage.EffectFrames(want.after(), new byte[0]);
+    }
+    EffectLog effects = applier.effects();
+    return want.mayFetch()
+            && want.after() < checkpoints.position()
+            && effects.isTooFarBack(want.after())
+        ? new PeerMessage.Shortcut(checkpoints.position())
+        : new PeerMessage.EffectFrames(want.after(), effects.read(want.after()));
+  }
+
+  private void trimLog() {
+    if (log != null) {
+      long needed = peers.lowestCommitted(standing.voters(raft), log.base());
+      log.dropThrough(
+          checkpoints.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
+    }
+  }
+
+  /** How far the state is, or will be once the checkpoint has been restored. */
+  private long reached() {
+    return Math.max(applier.applied(), checkpoints.position());
+  }
+
+  private void report() {
+    standing.report(
+        condition,
+        astray != null,
+        comparer.doubt(),
+        raft,
+        term,
+        leader,
+        applier.applied(),
+        ReplicatedMachine.NEWEST_FORMAT);
+  }
+}

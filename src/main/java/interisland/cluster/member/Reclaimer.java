@@ -1,0 +1,97 @@
+package interisland.cluster.member;
+
+import interisland.base.store.Store;
+import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.Environment;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives back the space of what has been deleted, once the disk is nearly full. That would otherwise
+ * wait for more writes, which a full disk refuses. A pass compacts the state's store, writes a
+ * checkpoint so that the last one's links to old tables go, and then compacts the log, which that
+ * checkpoint has cut. The raft loop owns it.
+ */
+final class Reclaimer {
+  private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Passes take at most a tenth of the time. */
+  private static final int REST_PER_PASS = 9;
+
+  /** A compaction writes before it frees, and is given up rather than leave less than this. */
+  private static final long SPARE_BYTES = 32 << 20;
+
+  private static final long WATCH_MS = 20;
+  private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
+
+  private final Environment environment;
+  private final Store state;
+  private final Supplier<CompletableFuture<PinnedCheckpoint>> checkpointer;
+  private boolean busy;
+  private boolean checkpointOwed;
+  private long dueNanos;
+
+  Reclaimer(
+      Environment environment,
+      Store state,
+      Supplier<CompletableFuture<PinnedCheckpoint>> checkpointer) {
+    this.environment = environment;
+    this.state = state;
+    this.checkpointer = checkpointer;
+    dueNanos = environment.raft().nanos();
+  }
+
+  /** Begins a pass, if one is due and there is room for a checkpoint of this size. */
+  void tick(Store log, long checkpointBytes) {
+    long start = environment.raft().nanos();
+    long floor = SPARE_BYTES + checkpointBytes;
+    if (busy || start - dueNanos < 0 || environment.disk().freeBytes() < floor) {
+      return;
+    }
+    busy = true;
+    var _ =
+        compact(state, floor)
+            .thenComposeAsync(this::checkpoint, environment.raft())
+            .thenComposeAsync(_ -> compact(log, SPARE_BYTES), environment.raft())
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  LOG.debug("reclaimed space", failure);
+                  long now = environment.raft().nanos();
+                  dueNanos = now + Math.max(LEAST_REST_NANOS, (now - start) * REST_PER_PASS);
+                  busy = false;
+                },
+                environment.raft());
+  }
+
+  private CompletableFuture<Void> checkpoint(boolean compacted) {
+    checkpointOwed |= compacted;
+    if (!checkpointOwed) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return checkpointer
+        .get()
+        .thenAccept(
+            pin -> {
+              pin.close();
+              checkpointOwed = false;
+            });
+  }
+
+  private CompletableFuture<Boolean> compact(Store store, long floor) {
+    var done = CompletableFuture.supplyAsync(store::reclaim, environment.background());
+    watch(store, floor, done);
+    return done;
+  }
+
+  private void watch(Store store, long floor, CompletableFuture<?> done) {
+    if (!done.isDone()) {
+      if (environment.disk().freeBytes() < floor) {
+        store.cancelReclaiming();
+      }
+      environment.raft().schedule(WATCH_MS, () -> watch(store, floor, done));
+    }
+  }
+}

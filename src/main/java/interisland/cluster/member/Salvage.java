@@ -1,0 +1,216 @@
+package interisland.cluster.member;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
+import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.base.store.UnwritableException;
+import interisland.cluster.apply.ReplicatedState;
+import interisland.cluster.apply.SwappableStore;
+import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.Manifest;
+import interisland.cluster.log.LogRecord;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Mark;
+import interisland.cluster.log.Operation;
+import interisland.cluster.log.ReplicatedMachine;
+import interisland.cluster.log.Tally;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a stopped node's whole log, committed or not, into a checkpoint for {@link
+ * Founding#refound}. Of a damaged folder it takes all that can be read, if that makes a state.
+ */
+public final class Salvage {
+  /** The part of the one who knows what the state means. */
+  public interface Owner {
+    /**
+     * Copies the rows of a store that has a damaged table. It may do without some, and otherwise
+     * lets the {@link DamagedException} through.
+     *
+     * @param checkpoint has the machine's files, which are sound
+     */
+    default void rescue(Path checkpoint, Store damaged, Store fresh) {
+      Page.copy(damaged, new byte[0], new byte[] {-1}, fresh);
+    }
+
+    /** Changes the machine once it has the whole log. */
+    default void amend() {}
+
+    /** Hears of each entry that fails, or that an operator has ordered skipped. */
+    default void skipped(long position) {}
+
+    /** The log is damaged, and so may end early. */
+    default void logDamaged() {}
+  }
+
+  private final DataFolder data;
+  private final Disk disk;
+  private final Owner owner;
+
+  /** Whether the log is what could be gathered of a damaged one. */
+  private boolean inPieces;
+
+  private Salvage(Disk disk, Owner owner) {
+    this.disk = disk;
+    this.owner = owner;
+    data = DataFolder.ofStopped(disk);
+  }
+
+  /** The result lies inside the node's folder, until the node next starts. */
+  public static Path of(Disk disk, Function<Store, ReplicatedMachine> machine, Owner owner) {
+    return new Salvage(disk, owner).run(machine);
+  }
+
+  /**
+   * A checkpoint, such as a backup's, or else what can be read of it. An earlier version may have
+   * listed a damaged table under a good checksum.
+   */
+  public static Path readable(Disk disk, Path checkpoint, Owner owner) {
+    Salvage salvage = new Salvage(disk, owner);
+    salvage.data.clearScratchBut(checkpoint);
+    return usable(checkpoint, () -> salvage.readable(Checkpoint.read(checkpoint))).folder();
+  }
+
+  private Path run(Function<Store, ReplicatedMachine> machine) {
+    // Otherwise a wrong owner would pass for damage.
+    data.checkWritable();
+    data.clearScratch();
+    try (SwappableStore store = new SwappableStore()) {
+      ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
+      Checkpoint checkpoint = usable(disk.root(), () -> data.standIn().orElseGet(this::newest));
+      state.restore(checkpoint);
+      try (LogStore log = log(checkpoint)) {
+        replay(log, checkpoint, state);
+      }
+      owner.amend();
+      return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
+    }
+  }
+
+  private static Checkpoint usable(Path place, Supplier<Checkpoint> reader) {
+    try {
+      return reader.get();
+    } catch (MalformedException | UncheckedIOException e) {
+      throw Refusal.invalid(place + " cannot be used: " + e.getMessage());
+    }
+  }
+
+  private Checkpoint newest() {
+    Checkpoint found = data.newestCheckpoint();
+    return found.isSound(disk)
+        ? found
+        : readable(data.twins().mendedCopy(found, data.newScratch("mended")));
+  }
+
+  private Checkpoint readable(Checkpoint found) {
+    return found.isSound(disk) ? found : rescued(found.verifiedApartFromTables());
+  }
+
+  private Checkpoint rescued(Checkpoint from) {
+    Path folder = data.newScratch("rescued");
+    Path working = data.newScratch("state");
+    try (Store damaged = disk.openRemains(from.store());
+        Store fresh = disk.openCopy(null, working)) {
+      owner.rescue(from.folder(), damaged, fresh);
+      fresh.saveTo(folder.resolve(Checkpoint.STORE));
+    }
+    Folders.delete(working);
+    Folders.list(from.folder()).stream()
+        .filter(file -> !file.equals(from.store()))
+        .forEach(file -> Folders.copy(file, folder.resolve(file.getFileName())));
+    Manifest old = from.manifest();
+    return Checkpoint.seal(disk, folder, old.cluster(), old.mark(), null, disk::checkTable);
+  }
+
+  private LogStore log(Checkpoint checkpoint) {
+    try {
+      return data.open(checkpoint).log();
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException _) {
+      owner.logDamaged();
+      inPieces = true;
+    }
+    return data.remainsOfLog(checkpoint.position());
+  }
+
+  private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
+    Set<Long> failed = givenUp(log, state.mark());
+    for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
+      try {
+        var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
+      } catch (RuntimeException | StackOverflowError e) {
+        if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
+          throw e;
+        }
+        state.restore(checkpoint);
+      }
+    }
+    failed.stream().filter(each -> each > checkpoint.position()).forEach(owner::skipped);
+  }
+
+  /** The entries that the island skipped, and the operator's choice unless it was overruled. */
+  private Set<Long> givenUp(LogStore log, Mark from) {
+    Map<Long, Tally> tallies = new HashMap<>();
+    Mark mark = from;
+    for (LogRecord entry; (entry = following(log, mark)) != null; ) {
+      if (Operation.decode(entry.operation()) instanceof Operation.Verdict verdict) {
+        Tally before = tallies.getOrDefault(verdict.position(), Tally.NONE);
+        tallies.put(verdict.position(), before.after(verdict));
+      }
+      mark = new Mark(entry.position(), entry.term(), mark.voters());
+    }
+    Set<Long> givenUp = new TreeSet<>(Set.of(orderedSkip(log)));
+    tallies.forEach(
+        (position, tally) -> {
+          switch (tally.ruling()) {
+            case SKIP -> givenUp.add(position);
+            case APPLY -> givenUp.remove(position);
+            case WAIT -> {}
+          }
+        });
+    return givenUp;
+  }
+
+  /** An order ends once the node has passed its entry, as it may by its peers' effects. */
+  private static long orderedSkip(LogStore log) {
+    try {
+      return log.storedSkip() > log.onceApplied() ? log.storedSkip() : 0;
+    } catch (UncheckedIOException _) {
+      return 0;
+    }
+  }
+
+  /**
+   * A damaged log may have lost the writes that replaced an earlier leader's entries. Then the term
+   * falls, or rises without the entry that begins each term.
+   */
+  private @Nullable LogRecord following(LogStore log, Mark mark) {
+    try {
+      LogRecord entry = log.entry(mark.position() + 1);
+      return entry == null
+              || entry.term() < mark.term()
+              || (inPieces
+                  && entry.term() > mark.term()
+                  && !(Operation.decode(entry.operation()) instanceof Operation.NewTerm))
+          ? null
+          : entry;
+    } catch (UncheckedIOException _) {
+      owner.logDamaged();
+      return null;
+    }
+  }
+}

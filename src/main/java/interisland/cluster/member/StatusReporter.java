@@ -1,0 +1,177 @@
+package interisland.cluster.member;
+
+import interisland.base.health.Alarms.Alarm;
+import interisland.cluster.folder.CheckpointStore;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.log.ClusterStatus;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.NodeAlarm;
+import interisland.cluster.log.ReplicatedMachine;
+import interisland.cluster.message.PeerMessage;
+import interisland.cluster.message.Peers;
+import interisland.cluster.raft.RaftDriver;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Tells peers, the operator and the other loops how this node stands. The raft loop owns it. */
+final class StatusReporter {
+
+  /** A stopped node starts again above this. */
+  private static final long RESUME_BYTES = 64 << 20;
+
+  private final Member self;
+  private final Environment environment;
+  private final Peers peers;
+  private final CheckpointStore checkpoints;
+  private long freeBytes;
+  private boolean ownDiskNearlyFull;
+  private boolean wantsRoom;
+  private volatile boolean diskNearlyFull;
+  private volatile ClusterStatus status =
+      new ClusterStatus(
+          "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
+
+  StatusReporter(Member self, Environment environment, Peers peers, CheckpointStore checkpoints) {
+    this.self = self;
+    this.environment = environment;
+    this.peers = peers;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Any thread may call. */
+  ClusterStatus status() {
+    return status;
+  }
+
+  /**
+   * Whether a disk that every write needs is nearly full: this node's, its leader's, or one without
+   * which there is no majority. Any thread may call.
+   */
+  boolean diskNearlyFull() {
+    return diskNearlyFull;
+  }
+
+  boolean ownDiskNearlyFull() {
+    return ownDiskNearlyFull;
+  }
+
+  /** Whether the member is running, on a disk that is not nearly full. */
+  boolean hasRoom(Member member) {
+    PeerMessage.Hello hello = peers.current(member);
+    return member.equals(self)
+        ? !ownDiskNearlyFull
+        : hello != null && hello.condition() == Condition.RUNNING && !hello.diskNearlyFull();
+  }
+
+  boolean majorityHasRoom(List<Member> voters) {
+    return voters.stream().filter(this::hasRoom).count() > voters.size() / 2;
+  }
+
+  /**
+   * Whether the voters that are running could commit, and so refill this node, without it. Of those
+   * that wait to be refilled, the earlier in the list goes first.
+   */
+  boolean othersAreAMajority() {
+    List<Member> voters = status.voters();
+    Map<Member, PeerMessage.Hello> running = peers.running();
+    running
+        .entrySet()
+        .removeIf(
+            peer ->
+                peer.getValue().leaving() && voters.indexOf(peer.getKey()) < voters.indexOf(self));
+    return voters.stream().filter(running::containsKey).filter(peers::isFresh).count()
+        > voters.size() / 2;
+  }
+
+  private boolean isNearlyFull(@Nullable Member peer) {
+    PeerMessage.Hello hello = peer == null ? null : peers.current(peer);
+    return hello != null && hello.diskNearlyFull();
+  }
+
+  /** Whether the disk has been nearly full, and has yet to get well clear of that. */
+  boolean wantsRoom() {
+    return wantsRoom;
+  }
+
+  boolean hasRoomToStart() {
+    return freeBytes >= RESUME_BYTES;
+  }
+
+  void measureDisk() {
+    freeBytes = environment.disk().freeBytes();
+    long reserve = DataFolder.reserve(checkpoints.bytesToWrite());
+    ownDiskNearlyFull = freeBytes < reserve;
+    wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
+    NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, environment.alarms(), self, freeBytes >> 20);
+  }
+
+  /** The newest voters that this node, which may be out of the log, or a peer knows of. */
+  List<Member> voters(@Nullable RaftDriver raft) {
+    return raft == null
+        ? peers.newestVoters(0, status.voters())
+        : peers.newestVoters(raft.committed(), raft.voters());
+  }
+
+  void report(
+      Condition condition,
+      boolean leaving,
+      PeerMessage.@Nullable Doubt doubt,
+      @Nullable RaftDriver raft,
+      int term,
+      @Nullable Member leader,
+      long applied,
+      int format) {
+    List<Member> voters = voters(raft);
+    long committed = raft == null ? 0 : raft.committed();
+    boolean leading = raft != null && raft.isLeader();
+    List<Member> ownVoters = raft == null ? List.of() : raft.voters();
+    List<Alarm> alarms = environment.alarms().digest();
+    peers.greet(
+        voters,
+        yours ->
+            new PeerMessage.Hello(
+                condition,
+                leading,
+                ownDiskNearlyFull,
+                committed,
+                ownVoters,
+                yours,
+                ReplicatedMachine.NEWEST_FORMAT,
+                alarms,
+                leaving,
+                doubt));
+    diskNearlyFull =
+        ownDiskNearlyFull
+            || isNearlyFull(leader)
+            || (voters.stream().anyMatch(this::isNearlyFull) && !majorityHasRoom(voters));
+    NodeAlarm.NOT_A_MEMBER.set(
+        !voters.isEmpty() && !voters.contains(self), environment.alarms(), self, self.address());
+    List<ClusterStatus.Peer> others = peers.status(voters);
+    Map<String, List<Alarm>> peerAlarms = new HashMap<>();
+    for (ClusterStatus.Peer peer : others) {
+      PeerMessage.Hello hello = peers.current(peer.member());
+      if (hello != null) {
+        peerAlarms.put(peer.member().name(), hello.alarms());
+      }
+    }
+    status =
+        new ClusterStatus(
+            peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),
+            format,
+            condition,
+            term,
+            leader == null ? null : leader.name(),
+            committed,
+            applied,
+            checkpoints.position(),
+            ownDiskNearlyFull,
+            voters,
+            others,
+            peerAlarms);
+  }
+}

@@ -1,0 +1,193 @@
+package interisland.cluster.message;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms.Alarm;
+import interisland.cluster.folder.Manifest;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.Members;
+import interisland.cluster.log.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A message with its sender, as it crosses the network.
+ *
+ * @param cluster the sender's, or zero if it has none yet
+ */
+public record PeerEnvelope(
+    long cluster, Member sender, Incarnation incarnation, PeerMessage message) {
+  private static final int VERSION = 1;
+  private static final Set<String> ZONES = Set.of(StateDigest.MACHINE);
+  private static final List<Condition> CONDITIONS =
+      List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
+
+  byte[] encode() {
+    ByteWriter out =
+        incarnation.write(Members.write(new ByteWriter().u8(VERSION).u64(cluster), sender));
+    ByteWriter whole =
+        switch (message) {
+          case PeerMessage.Raft raft -> out.u8('R').sized(raft.bytes());
+          case PeerMessage.Forward forward -> out.u8('W').sized(forward.operation());
+          case PeerMessage.Hello hello -> write(out.u8('H'), hello);
+          case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
+          case PeerMessage.Unheard _ -> out.u8('u');
+          case PeerMessage.Replaying replaying -> out.u8('Y').varint(replaying.applied());
+          case PeerMessage.WantEffects want ->
+              out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
+          case PeerMessage.EffectFrames some ->
+              out.u8('f').varint(some.after()).sized(some.frames());
+          case PeerMessage.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
+          case PeerMessage.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
+          case PeerMessage.Offer offer ->
+              out.u8('O').u64(offer.transfer()).sized(offer.manifest().encode());
+          case PeerMessage.Read read -> write(out.u8('D'), read);
+          case PeerMessage.Chunk chunk -> write(out.u8('C'), chunk.of()).sized(chunk.bytes());
+          case PeerMessage.Unsound unsound -> out.u8('U').u64(unsound.transfer());
+          case PeerMessage.Change change ->
+              Members.write(
+                      Members.writeAll(out.u8('M').u64(change.request()), change.voters()),
+                      change.member())
+                  .u8(bit(change.add()));
+          case PeerMessage.ChangeRefused refused ->
+              out.u8('N').u64(refused.request()).text(refused.reason());
+          case PeerMessage.AskNoted ask ->
+              ask.order().write(out.u8('q').u64(ask.request())).u8(bit(ask.begins()));
+          case PeerMessage.Noted noted -> out.u8('n').u64(noted.request()).u8(bit(noted.found()));
+          case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
+          case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
+          case PeerMessage.Digest digest -> write(out, digest);
+          case PeerMessage.AskApplied ask -> out.u8('a').varint(ask.position());
+          case PeerMessage.HasApplied reply ->
+              out.u8('h').varint(reply.position()).varint(reply.lastSkipped());
+        };
+    return whole.finish();
+  }
+
+  static PeerEnvelope decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int version = in.u8();
+    if (version != VERSION) {
+      throw new MalformedException(
+          "a peer speaks version " + version + " of the protocol, and this node " + VERSION);
+    }
+    return new PeerEnvelope(in.u64(), Members.read(in), Incarnation.read(in), message(in));
+  }
+
+  private static PeerMessage message(ByteReader in) {
+    return switch (in.u8()) {
+      case 'R' -> new PeerMessage.Raft(in.sized());
+      case 'W' -> new PeerMessage.Forward(in.sized());
+      case 'H' ->
+          new PeerMessage.Hello(
+              CONDITIONS.get(in.count(CONDITIONS.size() - 1)),
+              in.u8() != 0,
+              in.u8() != 0,
+              in.varint(),
+              Members.readAll(in),
+              Incarnation.read(in),
+              in.remaining() > 0 ? in.u8() : 1,
+              alarms(in),
+              in.remaining() > 0 && in.u8() != 0,
+              in.remaining() > 0
+                  ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
+                  : null);
+      case 'B' -> new PeerMessage.Behind(in.varint());
+      case 'u' -> new PeerMessage.Unheard();
+      case 'Y' -> new PeerMessage.Replaying(in.varint());
+      case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
+      case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
+      case 'S' -> new PeerMessage.Shortcut(in.varint());
+      case 'F' -> new PeerMessage.Fetch(in.u64(), in.u8() != 0);
+      case 'O' -> new PeerMessage.Offer(in.u64(), Manifest.decode(in.sized()));
+      case 'D' -> read(in);
+      case 'C' -> new PeerMessage.Chunk(read(in), in.sized());
+      case 'U' -> new PeerMessage.Unsound(in.u64());
+      case 'M' ->
+          new PeerMessage.Change(in.u64(), Members.readAll(in), Members.read(in), in.u8() != 0);
+      case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
+      case 'q' -> new PeerMessage.AskNoted(in.u64(), Operation.Replacing.read(in), in.u8() != 0);
+      case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
+      case 'L' -> new PeerMessage.RollCall(in.u64());
+      case 'P' -> new PeerMessage.Present(in.u64());
+      case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);
+      case 'g' -> digest(in.varint(), parts(in), in);
+      case 'a' -> new PeerMessage.AskApplied(in.varint());
+      case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
+      default -> throw new MalformedException("an unknown kind of peer message");
+    };
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Hello hello) {
+    out.u8(CONDITIONS.indexOf(hello.condition()))
+        .u8(bit(hello.leading()))
+        .u8(bit(hello.diskNearlyFull()))
+        .varint(hello.committed());
+    hello.yours().write(Members.writeAll(out, hello.voters())).u8(hello.reads());
+    write(out, hello.alarms()).u8(bit(hello.leaving()));
+    PeerMessage.Doubt doubt = hello.doubt();
+    return doubt == null ? out : doubt.slice().write(write(out, doubt.parts()));
+  }
+
+  private static ByteWriter write(ByteWriter out, Set<String> parts) {
+    out.varint(parts.size());
+    new TreeSet<>(parts).forEach(out::text);
+    return out;
+  }
+
+  private static Set<String> parts(ByteReader in) {
+    return Stream.generate(in::text).limit(in.count(in.remaining())).collect(Collectors.toSet());
+  }
+
+  private static ByteWriter write(ByteWriter out, List<Alarm> alarms) {
+    out.varint(alarms.size());
+    alarms.forEach(alarm -> out.text(alarm.kind()).text(alarm.subject()).text(alarm.cause()));
+    return out;
+  }
+
+  private static List<Alarm> alarms(ByteReader in) {
+    List<Alarm> alarms = new ArrayList<>();
+    for (int left = in.remaining() > 0 ? in.count(in.remaining()) : 0; left > 0; left--) {
+      alarms.add(new Alarm(in.text(), in.text(), in.text()));
+    }
+    return alarms;
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Read read) {
+    return out.u64(read.transfer()).varint(read.file()).varint(read.offset());
+  }
+
+  private static PeerMessage.Read read(ByteReader in) {
+    return new PeerMessage.Read(in.u64(), in.count(Integer.MAX_VALUE), in.varint());
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {
+    if (ZONES.containsAll(digest.copied())) {
+      out.u8('G').varint(digest.position()).u8(digest.copied().size());
+    } else {
+      write(out.u8('g').varint(digest.position()), digest.copied());
+    }
+    digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
+    return out;
+  }
+
+  private static PeerMessage.Digest digest(long position, Set<String> copied, ByteReader in) {
+    PeerMessage.Digest digest = new PeerMessage.Digest(position, copied, new TreeMap<>());
+    while (in.remaining() > 0) {
+      digest.parts().put(in.text(), in.u64());
+    }
+    return digest;
+  }
+
+  public static int bit(boolean value) {
+    return value ? 1 : 0;
+  }
+}

@@ -1,0 +1,67 @@
+package interisland.cluster.message;
+
+import interisland.base.codec.MalformedException;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.NodeAlarm;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Brings peers' messages from the network's threads to the raft loop. Past its limit it drops them,
+ * as a network may.
+ */
+public final class PeerInbox {
+  private static final long MAX_BYTES = 32 << 20;
+
+  private final Member self;
+  private final Environment environment;
+  private final Peers peers;
+  private final Consumer<Runnable> guard;
+  private final BiConsumer<Member, PeerMessage> handler;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** {@code guard} runs each delivery, unless the node has closed. */
+  public PeerInbox(
+      Member self,
+      Environment environment,
+      Peers peers,
+      Consumer<Runnable> guard,
+      BiConsumer<Member, PeerMessage> handler) {
+    this.self = self;
+    this.environment = environment;
+    this.peers = peers;
+    this.guard = guard;
+    this.handler = handler;
+  }
+
+  public void listen(Consumer<Member> hungUp) {
+    environment.network().onHangUp(bytes -> queue(bytes, (sender, _) -> hungUp.accept(sender)));
+    environment.network().listen(bytes -> queue(bytes, handler));
+  }
+
+  private void queue(byte[] bytes, BiConsumer<Member, PeerMessage> taker) {
+    if (queuedBytes.get() < MAX_BYTES) {
+      queuedBytes.addAndGet(bytes.length);
+      environment
+          .raft()
+          .executeHere(
+              () -> {
+                queuedBytes.addAndGet(-bytes.length);
+                guard.accept(() -> deliver(bytes, taker));
+              });
+    }
+  }
+
+  private void deliver(byte[] bytes, BiConsumer<Member, PeerMessage> taker) {
+    try {
+      PeerEnvelope envelope = PeerEnvelope.decode(bytes);
+      if (peers.admit(envelope)) {
+        taker.accept(envelope.sender(), envelope.message());
+      }
+    } catch (MalformedException e) {
+      NodeAlarm.PEER_PROTOCOL.report(environment.alarms(), self, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package interisland.cluster.message;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.cluster.log.ClusterStatus;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Member;
+import interisland.cluster.message.PeerMessage.Hello;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other nodes: whose messages to accept, and what each last said of itself. The raft loop owns
+ * it.
+ */
+public final class Peers {
+  /** A little over the time between two greetings. */
+  static final long FRESH_MS = 700;
+
+  private static final int MAX_PEERS = 64;
+  private static final long REACHABLE_MS = 1600;
+  private static final long FORGET_MS = 30_000;
+  private static final String FOREIGN = "foreign-cluster";
+
+  private static final class Peer {
+    Incarnation incarnation = Incarnation.NONE;
+    @Nullable Hello hello;
+    long heardNanos;
+  }
+
+  private final Member self;
+  private final List<Member> seeds;
+  private final Environment environment;
+  private final Map<Member, Peer> known = new LinkedHashMap<>();
+  private Map<Member, Incarnation> recalled = Map.of();
+  private volatile long cluster;
+  private volatile Incarnation incarnation = Incarnation.NONE;
+  private boolean heard;
+  private @Nullable LogStore log;
+
+  public Peers(Member self, List<Member> seeds, Environment environment) {
+    this.self = self;
+    this.seeds = seeds;
+    this.environment = environment;
+  }
+
+  /** The members in the config. */
+  List<Member> seeds() {
+    return seeds;
+  }
+
+  public long cluster() {
+    return cluster;
+  }
+
+  public void setCluster(long cluster) {
+    this.cluster = cluster;
+  }
+
+  /** What a log remembers of the peers is true, even if the log is not trusted. */
+  public void recall(LogStore source) {
+    recalled = source.peers();
+  }
+
+  /** Whether each of the other voters has heard of this start, and found no fault with it. */
+  public boolean allAccept(List<Member> voters) {
+    return voters.stream()
+        .filter(voter -> !voter.equals(self))
+        .map(this::current)
+        .allMatch(hello -> hello != null && hello.yours().equals(incarnation));
+  }
+
+  /** Speaks for a trusted log from now on, and keeps in it what peers have shown of themselves. */
+  public void speakFor(LogStore trusted, Incarnation durable) {
+    if (log == null) {
+      known.values().forEach(peer -> peer.incarnation = Incarnation.NONE);
+    }
+    log = trusted;
+    heard &= durable.equals(incarnation);
+    incarnation = durable;
+  }
+
+  public void detach() {
+    log = null;
+    incarnation = Incarnation.NONE;
+  }
+
+  /** Any thread may call. */
+  public void send(Member to, PeerMessage message) {
+    environment
+        .network()
+        .send(to.address(), new PeerEnvelope(cluster, self, incarnation, message).encode());
+  }
+
+  /** Whether to act on a message: not if it is from another cluster, or an older copy of a node. */
+  boolean admit(PeerEnvelope envelope) {
+    Member sender = envelope.sender();
+    if (sender.equals(self) || (known.size() >= MAX_PEERS && !known.containsKey(sender))) {
+      return false;
+    }
+    Peer peer = known.computeIfAbsent(sender, _ -> new Peer());
+    peer.heardNanos = environment.raft().nanos();
+    if (cluster != 0 && envelope.cluster() != 0 && envelope.cluster() != cluster) {
+      peer.hello = null;
+      environment
+          .alarms()
+          .raise(
+              FOREIGN,
+              sender.name(),
+              "it was founded apart from this node, or from other files; empty the data folder of whichever node is wrong");
+      return false;
+    }
+    PeerMessage message = envelope.message();
+    boolean vouched = !envelope.incarnation().equals(Incarnation.NONE);
+    if (vouched && log != null && !envelope.incarnation().equals(peer.incarnation)) {
+      peer.incarnation = log.incarnationOf(sender);
+      if (envelope.incarnation().contradicts(peer.incarnation)) {
+        return false;
+      }
+      peer.incarnation = envelope.incarnation();
+      log.remember(sender, peer.incarnation);
+    }
+    if (message instanceof Hello hello) {
+      peer.hello = hello;
+      environment.alarms().clear(FOREIGN, sender.name());
+    }
+    return true;
+  }
+
+  /** Checks what a peer remembers of this node. Returns false if our folder is older than that. */
+  public boolean confirms(Incarnation remembered) {
+    if (log == null) {
+      return true;
+    }
+    if (!heard && remembered.equals(incarnation)) {
+      heard = true;
+      log.setSelf(incarnation, true);
+    }
+    return !incarnation.contradicts(remembered);
+  }
+
+  /** Greets the voters, the configured members and whoever has spoken lately. */
+  public void greet(List<Member> voters, Function<Incarnation, Hello> hello) {
+    known
+        .entrySet()
+        .removeIf(
+            entry -> {
+              boolean gone = silentMs(entry.getValue()) > FORGET_MS;
+              if (gone) {
+                environment.alarms().clear(FOREIGN, entry.getKey().name());
+              }
+              return gone && !voters.contains(entry.getKey());
+            });
+    Set<Member> all = new LinkedHashSet<>(known.keySet());
+    all.addAll(voters);
+    all.addAll(seeds);
+    all.remove(self);
+    for (Member member : all) {
+      Peer peer = known.get(member);
+      if (peer != null && silentMs(peer) > REACHABLE_MS) {
+        environment.network().doubt(member.address());
+      }
+      boolean heardOf = peer != null && !peer.incarnation.equals(Incarnation.NONE);
+      send(
+          member,
+          hello.apply(
+              heardOf
+                  ? requireNonNull(peer).incarnation
+                  : recalled.getOrDefault(member, Incarnation.NONE)));
+    }
+  }
+
+  /** What a peer said of itself, if that was just now. */
+  public @Nullable Hello current(Member member) {
+    Peer peer = known.get(member);
+    return peer != null && silentMs(peer) < REACHABLE_MS ? peer.hello : null;
+  }
+
+  /** The current greetings of the peers that count in quorums. */
+  public Map<Member, Hello> running() {
+    Map<Member, Hello> running = new LinkedHashMap<>();
+    for (Member member : known.keySet()) {
+      Hello hello = current(member);
+      if (hello != null && hello.condition() == Condition.RUNNING) {
+        running.put(member, hello);
+      }
+    }
+    return running;
+  }
+
+  /** Whether a peer has been heard within {@link #FRESH_MS}. */
+  public boolean isFresh(Member member) {
+    Peer peer = known.get(member);
+    return peer != null && silentMs(peer) < FRESH_MS;
+  }
+
+  /** The latest committed voters, which a node outside the log learns only from greetings. */
+  public List<Member> newestVoters(long ownCommitted, List<Member> ownVoters) {
+    return running().values().stream()
+        .filter(hello -> hello.committed() > ownCommitted)
+        .max(Comparator.comparingLong(Hello::committed))
+        .map(Hello::voters)
+        .orElse(ownVoters);
+  }
+
+  /** How far the slowest running voter has got, of those at or past a position. */
+  public long lowestCommitted(List<Member> voters, long floor) {
+    return running().entrySet().stream()
+        .filter(peer -> voters.contains(peer.getKey()))
+        .mapToLong(peer -> peer.getValue().committed())
+        .filter(committed -> committed >= floor)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The peer that claims to lead, for a node that gets no appends to tell it. */
+  public @Nullable Member claimedLeader() {
+    return running().entrySet().stream()
+        .filter(entry -> entry.getValue().leading())
+        .max(Comparator.comparingLong(entry -> entry.getValue().committed()))
+        .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+
+  public List<ClusterStatus.Peer> status(List<Member> voters) {
+    return Stream.concat(voters.stream(), known.keySet().stream())
+        .distinct()
+        .filter(member -> !member.equals(self))
+        .map(this::status)
+        .toList();
+  }
+
+  private ClusterStatus.Peer status(Member member) {
+    Peer peer = known.get(member);
+    if (peer == null || peer.hello == null) {
+      return new ClusterStatus.Peer(member, false, -1, Condition.STOPPED, 0, false, 0);
+    }
+    return new ClusterStatus.Peer(
+        member,
+        current(member) != null,
+        silentMs(peer),
+        peer.hello.condition(),
+        peer.hello.committed(),
+        peer.hello.diskNearlyFull(),
+        peer.hello.reads());
+  }
+
+  private long silentMs(Peer peer) {
+    return (environment.raft().nanos() - peer.heardNanos) / 1_000_000;
+  }
+}

@@ -1,0 +1,43 @@
+package interisland.replication.feed.wire;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A set of zone patterns that is quick to match however many it holds. */
+public final class Choice {
+  public static final int MAX_PATTERNS = 1000;
+
+  private final List<ZonePattern> patterns;
+  private final Map<Name, List<ZonePattern>> byBase = new HashMap<>();
+
+  /** More patterns than the limit, which a hub may gather, become every zone. */
+  public Choice(Collection<ZonePattern> chosen) {
+    List<ZonePattern> sorted =
+        chosen.stream().distinct().sorted(Comparator.comparing(ZonePattern::name)).toList();
+    patterns = sorted.size() > MAX_PATTERNS ? List.of(ZonePattern.ALL) : sorted;
+    for (ZonePattern pattern : patterns) {
+      byBase.computeIfAbsent(pattern.base(), base -> new ArrayList<>()).add(pattern);
+    }
+  }
+
+  public List<ZonePattern> patterns() {
+    return patterns;
+  }
+
+  public boolean matches(Name apex) {
+    for (Name base = apex; ; base = base.parent()) {
+      if (ZonePattern.anyMatches(byBase.getOrDefault(base, List.of()), apex)) {
+        return true;
+      }
+      if (base.isRoot()) {
+        return false;
+      }
+    }
+  }
+}

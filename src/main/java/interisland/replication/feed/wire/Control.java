@@ -1,0 +1,384 @@
+package interisland.replication.feed.wire;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.zone.Head;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A message that steers a session between a subscriber and its upstream. */
+public record Control(String origin, long session, Body body, Evidence evidence) {
+  public static final int MAX_POSITIONS = 4000;
+
+  public static final int MAX_CONFIRMATIONS = 20_000;
+  private static final int OPEN = 0;
+  private static final int WIDEN = 1;
+  private static final int ACKNOWLEDGE = 2;
+  private static final int CLOSE = 3;
+  private static final int FORKED = 4;
+  private static final int UNKNOWN = 5;
+  private static final int AWAIT = 6;
+  private static final int CARRIED = 7;
+  private static final int ASK = 8;
+  private static final int KEPT = 9;
+  private static final int CARRIED_HEADS = 10;
+  private static final int NOTE = 11;
+  private static final int HIDDEN = 12;
+  private static final int SHOWN = 13;
+  private static final int GAINED = 14;
+  private static final int CEDED = 15;
+  private static final int FORGOTTEN = 16;
+  private static final int WITHDRAWN = 17;
+  private static final int COMPARE = 18;
+  private static final int DIVERGED = 19;
+  private static final int RECALL = 20;
+  private static final int RECALLED = 21;
+
+  public Control(String origin, long session, Body body) {
+    this(origin, session, body, Evidence.NONE);
+  }
+
+  /** What is said. */
+  public sealed interface Body {}
+
+  /**
+   * Starts a session, in place of any other, from the list and the zones that are held.
+   *
+   * @param more whether another opening follows, with more positions
+   */
+  public record Open(
+      List<ZonePattern> patterns,
+      long epoch,
+      long beat,
+      byte[] root,
+      List<Position> positions,
+      boolean more)
+      implements Body {}
+
+  /** Gives the session's patterns again, with more among them. */
+  public record Widen(List<ZonePattern> patterns) implements Body {}
+
+  public record Acknowledge(List<Progress> zones) implements Body {}
+
+  /** A parked message waits until this many messages of the lane have come. */
+  public record Await(SessionStream lane, long messages) implements Body {}
+
+  /**
+   * Stops the messages.
+   *
+   * @param keepHistory until a second close, as the next upstream may lack it
+   */
+  public record Close(boolean keepHistory) implements Body {}
+
+  /** Asks whether the origin keeps the history after all that this session has reported. */
+  public record Ask() implements Body {}
+
+  /** From the upstream: it does. */
+  public record Kept() implements Body {}
+
+  /** From the upstream: these zones' positions are not in its history. */
+  public record Forked(List<Long> ids) implements Body {}
+
+  /**
+   * From the upstream, in format 3: the restore that began this epoch had the zones up to these
+   * sequences.
+   */
+  public record Carried(long epoch, SortedMap<Long, Long> sequences) implements Body {}
+
+  /** From the upstream: the restore that began this epoch had these heads in its history. */
+  public record CarriedHeads(long epoch, List<Position> heads) implements Body {}
+
+  /**
+   * An origin's {@link HidingNote}: from the upstream to keep, or on its way back to the origin.
+   *
+   * @param epoch the origin's, when it wrote the note
+   */
+  public record Note(long epoch, long time, byte[] sealed) implements Body {}
+
+  /** From an origin that a restore has put in this epoch, in no session: asks for its note. */
+  public record Recall(long epoch) implements Body {}
+
+  /** To that origin, in no session: the sender follows its feed, and has returned any note. */
+  public record Recalled(long epoch) implements Body {}
+
+  /** From a zone's old origin to its new one, in no session: these zones were hidden. */
+  public record Hidden(List<ZonePattern> apexes) implements Body {}
+
+  /**
+   * To the old island of these suffixes, in no session: asks which zones it hid under them.
+   *
+   * @param since when the asker began to wait, by its own clock
+   */
+  public record Gained(List<ZonePattern> suffixes, long since) implements Body {}
+
+  /**
+   * From their old island, in no session: it has named every zone that it hid under them.
+   *
+   * @param suffixes none if it has just heard of a move, and is to be asked again
+   * @param unheard the other islands that had them, and whose word it lacks
+   * @param since that of the question, or the latest if it answers several
+   */
+  public record Ceded(List<ZonePattern> suffixes, List<Former> unheard, long since)
+      implements Body {}
+
+  /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
+  public record Forgotten(List<ZonePattern> apexes) implements Body {}
+
+  /** From the origin, in no session: it hides these of them. */
+  public record Withdrawn(List<ZonePattern> apexes) implements Body {}
+
+  /** An island that once had a suffix. */
+  public record Former(Name suffix, String island) {}
+
+  /**
+   * To an origin that has begun this epoch, in no session: the serials that are held from before.
+   *
+   * @param more whether another such message follows
+   */
+  public record Shown(long epoch, SortedMap<Name, ToldSerial> serials, boolean more)
+      implements Body {}
+
+  /** A serial that is held, and the origin's epoch that made it. */
+  public record ToldSerial(long epoch, int serial) {}
+
+  /** Says nothing besides its evidence. */
+  public record Compare() implements Body {}
+
+  /** In no session: the heads in its evidence are not of the sender's history. */
+  public record Diverged() implements Body {}
+
+  /** From the upstream: it has no such session, or never sent the messages that are awaited. */
+  public record Unknown() implements Body {}
+
+  /**
+   * What a subscriber wants of a zone. An upstream takes a mode that it does not know for the
+   * first.
+   */
+  public enum Mode {
+    FOLLOW(0),
+    /** A full copy, though it has a position. */
+    REFILL(1),
+    /** Transactions in segments of their own, so that a failure shows which zone is at fault. */
+    APART(2),
+    /** No transactions, though their history must be kept. */
+    PAUSE(3),
+    /** As the first, from a subscriber that knows that the zone has forked. Format 4. */
+    FORKED(4);
+
+    private final int code;
+
+    Mode(int code) {
+      this.code = code;
+    }
+
+    private static Mode of(int code) {
+      return Stream.of(values()).filter(mode -> mode.code == code).findAny().orElse(FOLLOW);
+    }
+  }
+
+  /**
+   * Where a subscriber is in a zone.
+   *
+   * @param check the start of the hash of its head, to find a fork
+   */
+  public record Position(long id, long sequence, int check, Mode mode) {
+    public static int check(long id, Head head) {
+      return ByteBuffer.wrap(Seal.headLeaf(id, head)).getInt();
+    }
+  }
+
+  /**
+   * How far a zone is durable at the subscriber and at each island behind it.
+   *
+   * @param copyFrom asks for a sealed copy at this sequence or later, to pass on; or -1
+   */
+  public record Progress(long id, SortedMap<String, Long> confirmed, long copyFrom) {}
+
+  public byte[] encode() {
+    ByteWriter table = new ByteWriter();
+    Packing.Gaps ids = new Packing.Gaps();
+    switch (body) {
+      case Open open -> {
+        write(table.u8(OPEN), open.patterns());
+        table.varint(open.epoch() + 1).varint(open.beat()).sized(open.root());
+        writePositions(table, open.positions());
+        table.u8(open.more() ? 1 : 0);
+      }
+      case Widen widen -> write(table.u8(WIDEN), widen.patterns());
+      case Acknowledge acknowledge -> {
+        table.u8(ACKNOWLEDGE).varint(acknowledge.zones().size());
+        for (Progress zone : acknowledge.zones()) {
+          ids.write(table, zone.id());
+          table.varint(zone.confirmed().size());
+          zone.confirmed().forEach((island, sequence) -> table.text(island).varint(sequence));
+          table.varint(zone.copyFrom() + 1);
+        }
+      }
+      case Forked forked -> {
+        table.u8(FORKED).varint(forked.ids().size());
+        forked.ids().forEach(id -> ids.write(table, id));
+      }
+      case Carried carried -> {
+        table.u8(CARRIED).varint(carried.epoch()).varint(carried.sequences().size());
+        carried
+            .sequences()
+            .forEach(
+                (id, sequence) -> {
+                  ids.write(table, id);
+                  table.varint(sequence);
+                });
+      }
+      case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
+      case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
+      case Unknown _ -> table.u8(UNKNOWN);
+      case CarriedHeads carried ->
+          writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
+      case Note note ->
+          table.u8(NOTE).varint(note.epoch()).varint(note.time()).sized(note.sealed());
+      case Recall recall -> table.u8(RECALL).varint(recall.epoch());
+      case Recalled recalled -> table.u8(RECALLED).varint(recalled.epoch());
+      case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
+      case Gained gained -> {
+        write(table.u8(GAINED), gained.suffixes());
+        table.varint(gained.since());
+      }
+      case Ceded ceded -> {
+        write(table.u8(CEDED), ceded.suffixes());
+        table.varint(ceded.unheard().size());
+        ceded.unheard().forEach(each -> table.sized(each.suffix().wire()).text(each.island()));
+        table.varint(ceded.since());
+      }
+      case Shown shown -> {
+        table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
+        shown
+            .serials()
+            .forEach(
+                (apex, told) -> table.sized(apex.wire()).varint(told.epoch()).u32(told.serial()));
+        table.u8(shown.more() ? 1 : 0);
+      }
+      case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
+      case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
+      case Ask _ -> table.u8(ASK);
+      case Kept _ -> table.u8(KEPT);
+      case Compare _ -> table.u8(COMPARE);
+      case Diverged _ -> table.u8(DIVERGED);
+    }
+    evidence.write(table);
+    ByteWriter out = new ByteWriter().u8(FeedEnvelope.FORMAT).text(origin).varint(session);
+    Packing.write(out, table);
+    return out.toBytes();
+  }
+
+  public static Control decode(byte[] message) {
+    ByteReader in = FeedEnvelope.open(message);
+    String origin = in.text();
+    long session = in.varint();
+    ByteReader table = Packing.read(in);
+    return new Control(origin, session, body(table), Evidence.read(table));
+  }
+
+  private static Body body(ByteReader in) {
+    Packing.Gaps ids = new Packing.Gaps();
+    return switch (in.u8()) {
+      case OPEN ->
+          new Open(
+              patterns(in), in.varint() - 1, number(in), in.sized(), positions(in), in.u8() == 1);
+      case WIDEN -> new Widen(patterns(in));
+      case ACKNOWLEDGE ->
+          new Acknowledge(
+              Packing.list(
+                  in,
+                  MAX_CONFIRMATIONS,
+                  () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
+      case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case AWAIT ->
+          new Await(
+              in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
+              in.varint());
+      case CARRIED -> {
+        Carried carried = new Carried(in.varint(), new TreeMap<>());
+        for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
+          carried.sequences().put(ids.read(in), number(in));
+        }
+        yield carried;
+      }
+      case CLOSE -> new Close(in.u8() == 1);
+      case UNKNOWN -> new Unknown();
+      case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
+      case NOTE -> new Note(in.varint(), in.varint(), in.sized());
+      case RECALL -> new Recall(in.varint());
+      case RECALLED -> new Recalled(in.varint());
+      case HIDDEN -> new Hidden(patterns(in));
+      case GAINED -> new Gained(patterns(in), in.varint());
+      case CEDED ->
+          new Ceded(
+              patterns(in),
+              Packing.list(
+                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())),
+              in.varint());
+      case SHOWN -> {
+        long epoch = in.varint();
+        SortedMap<Name, ToldSerial> serials = new TreeMap<>();
+        for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
+          serials.put(Name.fromWire(in.sized()), new ToldSerial(in.varint(), in.u32()));
+        }
+        yield new Shown(epoch, serials, in.u8() == 1);
+      }
+      case FORGOTTEN -> new Forgotten(patterns(in));
+      case WITHDRAWN -> new Withdrawn(patterns(in));
+      case ASK -> new Ask();
+      case KEPT -> new Kept();
+      case COMPARE -> new Compare();
+      case DIVERGED -> new Diverged();
+      default -> throw new MalformedException("a feed control message of an unknown kind");
+    };
+  }
+
+  private static void write(ByteWriter out, List<ZonePattern> patterns) {
+    out.varint(patterns.size());
+    patterns.forEach(pattern -> out.sized(pattern.name().wire()));
+  }
+
+  private static void writePositions(ByteWriter out, List<Position> positions) {
+    Packing.Gaps ids = new Packing.Gaps();
+    out.varint(positions.size());
+    for (Position position : positions) {
+      ids.write(out, position.id());
+      out.varint(position.sequence()).u32(position.check()).u8(position.mode().code);
+    }
+  }
+
+  private static List<Position> positions(ByteReader in) {
+    Packing.Gaps ids = new Packing.Gaps();
+    return Packing.list(
+        in,
+        MAX_POSITIONS,
+        () -> new Position(ids.read(in), number(in), in.u32(), Mode.of(in.u8())));
+  }
+
+  private static List<ZonePattern> patterns(ByteReader in) {
+    return Packing.list(in, Choice.MAX_PATTERNS, () -> new ZonePattern(Name.fromWire(in.sized())));
+  }
+
+  private static SortedMap<String, Long> confirmed(ByteReader in) {
+    SortedMap<String, Long> confirmed = new TreeMap<>();
+    for (int left = in.count(MAX_CONFIRMATIONS); left > 0; left--) {
+      confirmed.put(in.text(), number(in));
+    }
+    return confirmed;
+  }
+
+  private static long number(ByteReader in) {
+    long number = in.varint();
+    if (number < 0 || number > Catalog.MAX_NUMBER) {
+      throw new MalformedException("a sequence is out of range");
+    }
+    return number;
+  }
+}

@@ -1,0 +1,297 @@
+package interisland.replication.feed.wire;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.zone.Head;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an upstream sends a subscriber about one origin. Any thread may encode one. */
+public sealed interface FeedMessage {
+  int BULLETIN = 0;
+  int SEGMENT = 1;
+  int PART = 2;
+  int COPIES = 3;
+  int PIECE = 4;
+  int LAST_STEP = 5;
+
+  /** Added to the kind of a segment that starts with a check. */
+  int CHECKED = 0x80;
+
+  byte[] encode();
+
+  static FeedMessage decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int kind = in.u8();
+    return switch (kind) {
+      case BULLETIN -> Bulletin.read(in);
+      case SEGMENT, SEGMENT | CHECKED -> Segment.read(kind, in);
+      case PART -> new Part(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
+      case PIECE -> new Piece(in.varint(), in.count(Integer.MAX_VALUE), in.raw(in.remaining()));
+      case LAST_STEP, LAST_STEP | CHECKED -> new LastStep(Segment.read(kind, in));
+      case COPIES -> CopyEnds.read(in);
+      default -> throw new MalformedException("a feed message of an unknown kind");
+    };
+  }
+
+  /** A listing, without its shape if the subscriber has that. */
+  record Entry(long id, Listing.@Nullable Shape shape, long sequence, long confirmedAt) {}
+
+  /**
+   * A heartbeat, with the changes that bring the subscriber's zone list to its root. The root
+   * itself is not sent.
+   *
+   * @param complete whether the entries are the whole list
+   * @param nextZoneId see {@link Feed.State#nextZoneId}. It follows the rest of the table, where
+   *     formats before 4 do not look
+   * @param numberings they come next, unless no zone has come or gone
+   * @param ceded see {@link CededListings}. They end the table, if there are any
+   */
+  record Bulletin(
+      SignedHeartbeat beat,
+      boolean complete,
+      List<Entry> entries,
+      List<Long> delisted,
+      long nextZoneId,
+      Numberings numberings,
+      List<Long> ceded)
+      implements FeedMessage {
+    public Bulletin(
+        SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
+      this(beat, complete, entries, delisted, 0, Numberings.NONE, List.of());
+    }
+
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
+      out.varint(beat.epoch()).varint(beat.number()).varint(beat.time()).sized(beat.signature());
+      ByteWriter table = new ByteWriter().varint(entries.size());
+      Packing.Gaps ids = new Packing.Gaps();
+      for (Entry entry : entries) {
+        ids.write(table, entry.id());
+        table.varint(entry.sequence()).varint(entry.confirmedAt() + 1);
+        table.u8(entry.shape() == null ? 0 : 1);
+        if (entry.shape() != null) {
+          entry.shape().write(table);
+        }
+      }
+      table.varint(delisted.size());
+      delisted.forEach(id -> ids.write(table, id));
+      if (nextZoneId != 0) {
+        table.varint(nextZoneId);
+        if (!numberings.equals(Numberings.NONE) || !ceded.isEmpty()) {
+          numberings.write(table);
+        }
+        if (!ceded.isEmpty()) {
+          table.varint(ceded.size());
+          ceded.forEach(id -> ids.write(table, id));
+        }
+      }
+      Packing.write(out, table);
+      return out.toBytes();
+    }
+
+    /** What can be told of a bulletin without unpacking it. */
+    public record Extent(boolean complete, int tableBytes) {}
+
+    /** Null for a message of another kind. */
+    public static @Nullable Extent extent(byte[] message) {
+      ByteReader in = new ByteReader(message);
+      if (in.u8() != BULLETIN) {
+        return null;
+      }
+      boolean complete = in.u8() == 1;
+      var _ = readBeat(in);
+      return new Extent(complete, Math.max(in.count(Packing.MAX_UNPACKED_BYTES), in.remaining()));
+    }
+
+    private static SignedHeartbeat readBeat(ByteReader in) {
+      return new SignedHeartbeat(in.varint(), in.varint(), in.varint(), new byte[0], in.sized());
+    }
+
+    private static Bulletin read(ByteReader in) {
+      boolean complete = in.u8() == 1;
+      SignedHeartbeat beat = readBeat(in);
+      ByteReader table = Packing.read(in);
+      Packing.Gaps ids = new Packing.Gaps();
+      List<Entry> entries =
+          Packing.list(
+              table,
+              Catalog.MAX_ZONES,
+              () -> {
+                long id = ids.read(table);
+                long sequence = table.varint();
+                long confirmedAt = table.varint() - 1;
+                return new Entry(
+                    id, table.u8() == 1 ? Listing.Shape.read(table) : null, sequence, confirmedAt);
+              });
+      List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
+      return new Bulletin(
+          beat,
+          complete,
+          entries,
+          delisted,
+          table.remaining() > 0 ? table.varint() : 0,
+          table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE,
+          table.remaining() > 0
+              ? Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table))
+              : List.of());
+    }
+  }
+
+  /** Items that one seal covers, by their places in it. */
+  record Sealed<T>(Seal seal, SortedMap<Integer, T> items) {
+    private static <T> void write(
+        ByteWriter out, List<Sealed<T>> groups, BiConsumer<ByteWriter, T> item) {
+      ByteWriter table = new ByteWriter().varint(groups.size());
+      for (Sealed<T> group : groups) {
+        group.seal().write(table);
+        table.varint(group.items().size());
+        Packing.Gaps places = new Packing.Gaps();
+        group
+            .items()
+            .forEach(
+                (place, value) -> {
+                  places.write(table, place);
+                  item.accept(table, value);
+                });
+      }
+      Packing.write(out, table);
+    }
+
+    private static <T> List<Sealed<T>> read(ByteReader in, Function<ByteReader, T> item) {
+      ByteReader table = Packing.read(in);
+      return Packing.list(
+          table,
+          Seal.MAX_SIZE,
+          () -> {
+            Seal seal = Seal.read(table);
+            SortedMap<Integer, T> items = new TreeMap<>();
+            Packing.Gaps places = new Packing.Gaps();
+            for (int left = table.count(seal.size()); left > 0; left--) {
+              items.put((int) Math.min(places.read(table), Seal.MAX_SIZE), item.apply(table));
+            }
+            return new Sealed<>(seal, items);
+          });
+    }
+  }
+
+  /** A zone's next transactions. The receiver works out the head that they lead to. */
+  record Run(long id, int transactions) {}
+
+  /**
+   * Transactions of many zones, encoded together in the order of the runs.
+   *
+   * @param check the origin's {@link Seal#check} of its one seal, or nothing from a forwarder
+   */
+  record Segment(List<Sealed<Run>> groups, byte[] encoded, byte[] check) implements FeedMessage {
+    public Segment(List<Sealed<Run>> groups, byte[] encoded) {
+      this(groups, encoded, new byte[0]);
+    }
+
+    @Override
+    public byte[] encode() {
+      return encode(SEGMENT);
+    }
+
+    private byte[] encode(int kind) {
+      ByteWriter out = new ByteWriter().u8(kind | (check.length > 0 ? CHECKED : 0)).raw(check);
+      Packing.Gaps ids = new Packing.Gaps();
+      Sealed.write(
+          out,
+          groups,
+          (table, run) -> {
+            ids.write(table, run.id());
+            table.varint(run.transactions());
+          });
+      return out.raw(encoded).toBytes();
+    }
+
+    private static Segment read(int kind, ByteReader in) {
+      byte[] check = in.raw((kind & CHECKED) == 0 ? 0 : Seal.CHECK_BYTES);
+      Packing.Gaps ids = new Packing.Gaps();
+      List<Sealed<Run>> groups =
+          Sealed.read(in, table -> new Run(ids.read(table), table.count(Integer.MAX_VALUE)));
+      return new Segment(groups, in.raw(in.remaining()), check);
+    }
+  }
+
+  /** A piece of a zone's next transaction, which is a large one. */
+  record Piece(long id, int index, byte[] encoded) implements FeedMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(PIECE).varint(id).varint(index).raw(encoded).toBytes();
+    }
+  }
+
+  /** Ends a transaction whose pieces have gone before. */
+  record LastStep(Segment segment) implements FeedMessage {
+    @Override
+    public byte[] encode() {
+      return segment.encode(LAST_STEP);
+    }
+  }
+
+  /** A part of a full copy, other than its last. */
+  record Part(long id, int index, byte[] bytes) implements FeedMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(PART).varint(id).varint(index).raw(bytes).toBytes();
+    }
+  }
+
+  /**
+   * The last part of a full copy, and what the origin states about the copy.
+   *
+   * @param install false if the subscriber has the zone, and wants the copy only to pass on
+   */
+  record CopyEnd(Part last, Head head, long confirmedAt, boolean install) {}
+
+  /** The ends of full copies. Small zones have no other parts, and so travel together. */
+  record CopyEnds(List<Sealed<CopyEnd>> groups) implements FeedMessage {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(COPIES);
+      Packing.Gaps ids = new Packing.Gaps();
+      Sealed.write(
+          out,
+          groups,
+          (table, end) -> {
+            ids.write(table, end.last().id());
+            table.varint(end.last().index()).sized(end.last().bytes());
+            Head head = end.head();
+            table
+                .varint(head.epoch())
+                .varint(head.sequence())
+                .sized(head.chain())
+                .sized(head.digest());
+            table.varint(end.confirmedAt()).u8(end.install() ? 1 : 0);
+          });
+      return out.toBytes();
+    }
+
+    private static CopyEnds read(ByteReader in) {
+      Packing.Gaps ids = new Packing.Gaps();
+      return new CopyEnds(
+          Sealed.read(
+              in,
+              table ->
+                  new CopyEnd(
+                      new Part(ids.read(table), table.count(Integer.MAX_VALUE), table.sized()),
+                      new Head(table.varint(), table.varint(), table.sized(), table.sized()),
+                      table.varint(),
+                      table.u8() == 1)));
+    }
+  }
+
+  /** The items of all groups, in order. */
+  static <T> Stream<T> items(List<Sealed<T>> groups) {
+    return groups.stream().flatMap(group -> group.items().values().stream());
+  }
+}

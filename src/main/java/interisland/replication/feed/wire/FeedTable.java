@@ -1,0 +1,47 @@
+package interisland.replication.feed.wire;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Keyspace;
+import java.nio.ByteBuffer;
+
+/** The tables of the feeds' keyspace. The codes are part of the disk format. */
+public enum FeedTable {
+  SETTINGS(0),
+  FEEDS(1),
+  LISTINGS(2),
+  DELISTED(3),
+  HOLDINGS(4),
+  SUBSCRIBERS(5),
+  CURSORS(6),
+  SEALS(7),
+  SEAL_USES(8),
+  MARKS(9),
+  COPIES(10),
+  STAGINGS(11),
+  PARTS(12),
+  PARKED(13),
+  FLOORS(14),
+  CARRIED(15),
+  LONG_LISTS(16),
+  CARRIED_HEADS(17),
+  CEDED(18),
+  NUMBERINGS(19);
+
+  private final int code;
+
+  FeedTable(int code) {
+    this.code = code;
+  }
+
+  public ByteWriter key() {
+    return Keyspace.FEED.key(code);
+  }
+
+  public ByteWriter key(String origin) {
+    return key().text(origin);
+  }
+
+  public static long lastNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+}

@@ -1,0 +1,84 @@
+package interisland.replication.feed.wire;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+
+/**
+ * A zone in its origin's list, as of the last heartbeat.
+ *
+ * @param id the origin's number for this history of the zone, never used again in its epoch
+ * @param confirmedAt when the zone's primary last confirmed it, or {@link ZoneInfo#WITH_ORIGIN}
+ */
+public record Listing(long id, Shape shape, long sequence, long confirmedAt) {
+  /** No zone gets this far. */
+  private static final long MOVED = 1L << 62;
+
+  /** A shorter bound would go on hurrying heartbeats for a zone that has gone. */
+  private static final long MARKS_LEAST_BOUND_MS = 3_600_000;
+
+  /**
+   * What seldom changes, and is sent only when it does.
+   *
+   * @param whole false if the origin itself holds it name by name, so that it has no full copy
+   */
+  public record Shape(Name apex, long epoch, long staleAfterMs, boolean whole) {
+    void write(ByteWriter out) {
+      out.sized(apex.wire()).varint(epoch).varint(staleAfterMs).u8(whole ? 1 : 0);
+    }
+
+    static Shape read(ByteReader in) {
+      return new Shape(Name.fromWire(in.sized()), in.varint(), in.varint(), in.u8() == 1);
+    }
+  }
+
+  public static Listing of(long id, Zone zone, long confirmedAt) {
+    return new Listing(
+        id,
+        new Shape(zone.apex(), zone.head().epoch(), zone.info().staleAfterMs(), zone.whole()),
+        zone.head().sequence(),
+        confirmedAt);
+  }
+
+  /**
+   * The mark that takes this listing's place once the zone has moved away and been removed. An
+   * island that still takes it for ours holds it empty, so its names miss. Its time is the
+   * removal's. A zone that {@link Vetting} holds back has one too.
+   */
+  public Listing mark(long newId, long epoch, long now) {
+    Shape empty =
+        new Shape(apex(), epoch, Math.max(shape.staleAfterMs(), MARKS_LEAST_BOUND_MS), false);
+    return new Listing(newId, empty, MOVED, hasMoved() ? confirmedAt : now);
+  }
+
+  public boolean hasMoved() {
+    return sequence == MOVED && !shape.whole();
+  }
+
+  public Name apex() {
+    return shape.apex();
+  }
+
+  public boolean sameHistory(Listing other) {
+    return id == other.id && apex().equals(other.apex()) && shape.epoch() == other.shape.epoch();
+  }
+
+  /**
+   * Whether the other only puts this one's epoch right. A restore by an earlier version listed a
+   * resolver's zone in the epoch that it then left.
+   */
+  public boolean isMendedBy(Listing other, long listsEpoch) {
+    return id == other.id
+        && apex().equals(other.apex())
+        && !shape.whole()
+        && !other.shape.whole()
+        && other.shape.epoch() == listsEpoch;
+  }
+
+  /** When this sequence was the newest by the origin's clock, given its heartbeat's time. */
+  public long trueAt(long beatTime) {
+    return confirmedAt == ZoneInfo.WITH_ORIGIN ? beatTime : Math.min(confirmedAt, beatTime);
+  }
+}

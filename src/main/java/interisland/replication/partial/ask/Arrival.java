@@ -1,0 +1,10 @@
+package interisland.replication.partial.ask;
+
+/** Why a missing name deserves another look. The order is part of the disk format. */
+public enum Arrival {
+  /** The origin's reply has taken effect. */
+  REPLY,
+  /** The origin replied that it has no zone for the name. */
+  NO_ZONE,
+  OTHER
+}

@@ -1,0 +1,291 @@
+package interisland.replication.partial.ask;
+
+import interisland.base.health.Stalls;
+import interisland.base.store.Page;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.ZoneLists;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The side that asks: requests to each origin, and their replies. The state loop owns it. */
+public final class Asking {
+  /**
+   * The least real time between messages to an origin that are not full. Each costs log entries, a
+   * seal and an acknowledgement, and a steady flow of misses would otherwise make one for every few
+   * names.
+   */
+  private static final long QUIET_NANOS = 250_000_000;
+
+  private static final String REPAIRING = "replica-repairing";
+
+  private final StateContext replica;
+
+  private final Transport transport;
+  private final Holdings holdings;
+  public final Expiry expiry;
+
+  private final ReplicaDrafts drafts;
+  private final Leftovers leftovers;
+  private final Predicate<String> isIsland;
+  private final Recovery recovery;
+  private final ReplyReader reader;
+  private final AskingAgain again;
+  private final Repairs repairs;
+  private final Stalls stalls;
+  private final NavigableMap<String, Origin> origins = new ConcurrentSkipListMap<>();
+  private final Map<String, List<LeaderTask>> chores = new HashMap<>();
+  private final Map<String, Long> quietUntil = new HashMap<>();
+  private volatile long requestsSent;
+
+  public Asking(
+      StateContext replica,
+      Transport transport,
+      ZoneLists lists,
+      Holdings holdings,
+      PartialListener listener) {
+    this.replica = replica;
+    this.transport = transport;
+    this.holdings = holdings;
+    expiry = new Expiry(replica, holdings, this::origin);
+
+    drafts = new ReplicaDrafts(replica);
+    repairs = new Repairs(replica);
+    isIsland = lists::isIsland;
+    leftovers = new Leftovers(replica, lists, holdings, drafts, repairs, listener);
+    recovery = new Recovery(replica, transport, lists, drafts, leftovers, listener);
+    reader =
+        new ReplyReader(
+            replica, transport, lists, holdings, expiry, drafts, recovery, leftovers, listener);
+    again = new AskingAgain(replica, transport);
+    stalls = new Stalls(replica.alarms(), "misses-unanswered");
+    transport.listen(Transport.Channel.REPLY, new Replies());
+  }
+
+  public void reload() {
+    requestsSent = Origin.requestsSent(replica.store());
+    origins.clear();
+    drafts.clear();
+    Page.walk(
+        replica.store(),
+        PartialTable.ORIGINS.key().toBytes(),
+        row -> {
+          String island = PartialTable.read(row.key()).text();
+          origins.put(island, new Origin(replica, island));
+        });
+  }
+
+  /** Any thread may call. */
+  public long requestsSent() {
+    return requestsSent;
+  }
+
+  /** The origin, if it has ever been asked. It changes nothing. */
+  public @Nullable Origin find(String island) {
+    return origins.get(island);
+  }
+
+  public Collection<Origin> origins() {
+    return origins.values();
+  }
+
+  public void lead() {
+    for (String island : origins.keySet()) {
+      chores.computeIfAbsent(island, this::choresFor).forEach(LeaderTask::lead);
+    }
+  }
+
+  private List<LeaderTask> choresFor(String island) {
+    return List.of(
+        new LeaderTask(replica, () -> nextRelease(island)),
+        new LeaderTask(replica, () -> nextAsk(island)));
+  }
+
+  public void flush() {
+    origins.values().forEach(origin -> origin.backlog.save());
+  }
+
+  /** Format 1 could lose a reply, and with it both answers and changes. */
+  void upgrade() {
+    origins.values().forEach(again::upgraded);
+  }
+
+  public void suffixesMoved() {
+    origins.values().forEach(leftovers::endLost);
+  }
+
+  public void zoneChanged(Name apex) {
+    leftovers.zoneChanged(apex);
+  }
+
+  public void askMoreAgain(String island) {
+    again.step(origin(island));
+    replica.makeView();
+  }
+
+  /** Says which origins leave this island's names wrong or unanswered. It changes no state. */
+  public void showAlarms() {
+    long now = replica.clock().now();
+    for (Origin origin : origins.values()) {
+      String island = origin.island;
+      if (origin.backlog.open() == 0 || !isIsland.test(island)) {
+        stalls.done(island);
+      } else {
+        stalls.waiting(
+            island,
+            origin.backlog.answered(),
+            now,
+            replica.loop().nanos(),
+            time -> transport.roundTrip(island, time),
+            "names that were asked of it have gone unanswered for three planned round trips. Look at the link, and at that island's alarms");
+      }
+      List<Name> wrong = repairs.wrong(origin);
+      if (wrong.isEmpty()) {
+        replica.alarms().clear(REPAIRING, island);
+      } else {
+        replica
+            .alarms()
+            .raise(
+                REPAIRING,
+                island,
+                "the names held of %s differ from what it sent. They keep their last serial until it has sent them again, as it was asked to; if this recurs, report it"
+                    .formatted(wrong));
+      }
+    }
+  }
+
+  public void release(String island) {
+    reader.release(origin(island));
+    replica.makeView();
+  }
+
+  public void prepare(String island) {
+    reader.prepare(origin(island));
+  }
+
+  public void restored() {
+    origins.values().forEach(recovery::restored);
+  }
+
+  public void serveStale(String island, long time) {
+    recovery.serveStale(island, time);
+  }
+
+  public void refill(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone != null && !zone.whole() && zone.size() == 0 && holdings.anyIn(apex)) {
+      recovery.refill(origin(zone.info().origin()), apex);
+    }
+  }
+
+  public void namesKept(String island, Name apex, Map<Name, Verdict> verdicts) {
+    recovery.namesKept(origin(island), apex, verdicts);
+  }
+
+  public boolean isSuspect(String island, Name apex) {
+    Origin origin = origins.get(island);
+    Repairs.Doubt doubt = origin == null ? null : repairs.doubt(origin, apex);
+    return doubt != null && doubt.suspect();
+  }
+
+  public void discarded(String island) {
+    recovery.discarded(origin(island));
+  }
+
+  public Origin origin(String island) {
+    return origins.computeIfAbsent(
+        island,
+        _ -> {
+          replica.store().put(PartialTable.ORIGINS.key(island).toBytes(), new byte[0]);
+          return new Origin(replica, island);
+        });
+  }
+
+  public void ask(String island, int maxBytes, boolean bulk) {
+    Origin origin = origin(island);
+    if (again.holdsUpRequests(origin) || !origin.unsent.hasNext(bulk)) {
+      return;
+    }
+    Transport.Channel channel = bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST;
+    if (fillsMessage(origin)) {
+      replica.makeView();
+    }
+    transport.send(island, channel, origin.writeMessage(maxBytes, expiry));
+    requestsSent = Origin.requestsSent(replica.store());
+  }
+
+  private static boolean fillsMessage(Origin origin) {
+    return origin.unsent.size() >= Origin.NAMES_PER_MESSAGE;
+  }
+
+  private @Nullable Command<?> nextRelease(String island) {
+    Origin origin = origins.get(island);
+    if (origin == null || !reader.canRelease(origin)) {
+      return null;
+    }
+    return reader.isPrepared(origin)
+        ? new PartialCommand.Release(island)
+        : new PartialCommand.Prepare(island);
+  }
+
+  private @Nullable Command<?> nextAsk(String island) {
+    Origin origin = origins.get(island);
+    if (origin == null) {
+      return null;
+    }
+    if (again.isDue(origin)) {
+      return new PartialCommand.AskAgain(island);
+    }
+    long now = replica.loop().nanos();
+    boolean bulk = origin.unsent.hasNext(true);
+    boolean rested = now - quietUntil.getOrDefault(island, now) >= 0;
+    boolean due = fillsMessage(origin) || (rested && !origin.unsent.isEmpty());
+    long room =
+        due ? transport.room(island, bulk ? Transport.Channel.BULK : Transport.Channel.REQUEST) : 0;
+    if (room <= 0) {
+      return null;
+    }
+    quietUntil.put(island, now + QUIET_NANOS);
+    int maxBytes = (int) Math.min(room, Transport.MAX_MESSAGE_BYTES / 2);
+    return bulk
+        ? new PartialCommand.AskInBulk(island, maxBytes)
+        : new PartialCommand.Ask(island, maxBytes);
+  }
+
+  public void readLate(String from, byte[] message) {
+    reader.readLate(origin(from), message);
+  }
+
+  private final class Replies implements Transport.Reader {
+    @Override
+    public void read(String from, byte[] message) {
+      reader.read(origin(from), message);
+    }
+
+    @Override
+    public void discarded(String island) {
+      Asking.this.discarded(island);
+    }
+
+    @Override
+    public void restarted(String island) {
+      Origin origin = origins.get(island);
+      if (origin != null) {
+        recovery.restarted(origin);
+      }
+    }
+  }
+}

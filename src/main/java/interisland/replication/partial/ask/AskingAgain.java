@@ -1,0 +1,179 @@
+package interisland.replication.partial.ask;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.ask.Holdings.Holding;
+import interisland.replication.partial.ask.Origin.Wanted;
+import interisland.replication.partial.wire.Comparison;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.Turn;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through an origin's names, a slice at a time, and asks for each again. For the state loop.
+ */
+final class AskingAgain {
+  private static final int NAMES_AT_ONCE = 1000;
+  private static final long OVERDUE_MS = 50_000;
+
+  /** Which names. The constants' names are part of the disk format. */
+  enum Scope {
+    /** Outstanding names, after their queue was emptied. */
+    OUTSTANDING,
+    /** Names that were requested in format 1, and are long overdue. */
+    SENT,
+    HELD,
+    /** Held names, unless the origin can check them. */
+    UNCHECKED,
+    /** Names that were held, and that a zone sent afresh lacks. */
+    LOST,
+    /** Not names, but the zones that are in doubt. Each is compared with its origin's history. */
+    DOUBTED
+  }
+
+  private record Review(Scope scope, byte[] prefix, byte[] from, long sentBy) {
+    boolean isOfHeldNames() {
+      return scope != Scope.OUTSTANDING && scope != Scope.SENT;
+    }
+  }
+
+  private final StateContext replica;
+  private final Transport transport;
+
+  AskingAgain(StateContext replica, Transport transport) {
+    this.replica = replica;
+    this.transport = transport;
+  }
+
+  void upgraded(Origin origin) {
+    replica.store().put(PartialTable.UPGRADED.key(origin.island).toBytes(), Cbor.encode(0L));
+  }
+
+  /**
+   * The origin had told everything at this time. What format 1 may have lost is sought only once
+   * replies have flowed for a round trip, so that no request on its way is repeated (P7).
+   */
+  void toldAll(Origin origin, long time) {
+    byte[] unanswered = PartialTable.UNANSWERED.key(origin.island).toBytes();
+    if (replica.store().get(unanswered) != null) {
+      replica.store().delete(unanswered);
+      begin(origin, Scope.OUTSTANDING);
+    }
+    byte[] key = PartialTable.UPGRADED.key(origin.island).toBytes();
+    byte[] row = replica.store().get(key);
+    long first = row == null ? 0 : Cbor.decode(row, Long.class);
+    long now = replica.time();
+    if (row != null && (first == 0 || first > now)) {
+      replica.store().put(key, Cbor.encode(now));
+    } else if (row != null && time - first > 2 * (now - time) + OVERDUE_MS) {
+      replica.store().delete(key);
+      begin(origin, Scope.SENT, PartialTable.OUTSTANDING.key(origin.island).toBytes(), first);
+      begin(origin, Scope.UNCHECKED);
+    }
+  }
+
+  void begin(Origin origin, Scope scope) {
+    byte[] prefix =
+        switch (scope) {
+          case HELD, UNCHECKED, LOST -> Holdings.PREFIX;
+          case OUTSTANDING, SENT -> PartialTable.OUTSTANDING.key(origin.island).toBytes();
+          case DOUBTED -> Repairs.prefix(origin);
+        };
+    begin(origin, scope, prefix, 0);
+  }
+
+  void begin(Origin origin, Scope scope, Name apex) {
+    byte[] prefix = scope == Scope.DOUBTED ? Repairs.key(origin, apex) : Holdings.prefix(apex);
+    begin(origin, scope, prefix, 0);
+  }
+
+  private void begin(Origin origin, Scope scope, byte[] prefix, long sentBy) {
+    Review review = new Review(scope, prefix, prefix, sentBy);
+    if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
+      origin.reviews.add(Cbor.encode(review));
+    }
+  }
+
+  /** Whether requests must wait: one sent now would be taken for lost, and sent twice (P7). */
+  boolean holdsUpRequests(Origin origin) {
+    return !origin.reviews.isEmpty() && !first(origin).isOfHeldNames();
+  }
+
+  /** Held names are queued no faster than they leave, as each then counts twice to the limit. */
+  boolean isDue(Origin origin) {
+    return holdsUpRequests(origin)
+        || (!origin.reviews.isEmpty()
+            && origin.unsent.size() < NAMES_AT_ONCE
+            && transport.room(origin.island, Transport.Channel.REQUEST) > 0);
+  }
+
+  void step(Origin origin) {
+    if (origin.reviews.isEmpty()) {
+      return;
+    }
+    Review review = first(origin);
+    byte[] next = null;
+    if (review.scope != Scope.UNCHECKED) {
+      Page page =
+          Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
+      page.rows().forEach(row -> ask(origin, review, row));
+      next = page.next();
+    }
+    if (next == null) {
+      origin.reviews.dropFirst();
+    } else {
+      origin.reviews.replaceFirst(
+          Cbor.encode(new Review(review.scope, review.prefix, next, review.sentBy)));
+    }
+  }
+
+  private void ask(Origin origin, Review review, Page.Row row) {
+    Scope scope = review.scope;
+    byte[] prefix = review.prefix;
+    if (scope == Scope.OUTSTANDING || scope == Scope.SENT) {
+      Wanted wanted = Wanted.read(row.value());
+      boolean overdue =
+          wanted.waiters() == 0 && wanted.sentAt() != 0 && wanted.sentAt() <= review.sentBy;
+      if (scope == Scope.OUTSTANDING || overdue) {
+        origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
+      }
+    } else if (scope == Scope.DOUBTED) {
+      Name apex = Name.fromWire(row.key(), Repairs.prefix(origin).length);
+      compare(origin, apex, Repairs.Doubt.of(row.value()));
+    } else {
+      Holding holding = Holding.of(row);
+      Zone zone =
+          scope == Scope.LOST ? replica.zones().snapshot().get(holding.held().apex()) : null;
+      if (zone != null && zone.verdict(holding.held().name()) != null) {
+        return;
+      }
+      if (holding.origin().equals(origin.island) || prefix.length > Holdings.PREFIX.length) {
+        origin.ask(holding.held().name(), Turn.LAST, false);
+      }
+    }
+  }
+
+  /** It goes behind any names that are asked for again, so its answer says that all have come. */
+  private void compare(Origin origin, Name apex, Repairs.@Nullable Doubt doubt) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (doubt != null) {
+      Head held = zone == null ? ReplySection.head(0, 0) : zone.head();
+      Turn turn = doubt.afresh() && !doubt.wasWhole() ? Turn.URGENT : Turn.LAST;
+      origin.unsent.add(
+          new NameRequest(
+              NameRequest.Kind.RESEND, apex, Name.ROOT, turn, Comparison.of(held, doubt.afresh())));
+    }
+  }
+
+  private static Review first(Origin origin) {
+    return Cbor.decode(origin.reviews.first(), Review.class);
+  }
+}

@@ -1,0 +1,105 @@
+package interisland.replication.partial.ask;
+
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.replication.partial.ask.Holdings.Holding;
+import interisland.replication.partial.ask.Holdings.Stage;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
+import java.util.function.Function;
+import org.xbill.DNS.Type;
+
+/**
+ * Lets go of the names held of other islands, and puts that off when they are used. A name stays,
+ * and stays current, until its origin's reply drops it, which can be a blackout away. From format
+ * 4, a use in that time takes the request back. The state loop owns it.
+ */
+public record Expiry(StateContext replica, Holdings holdings, Function<String, Origin> origins) {
+  /** No use takes back an operator's order. */
+  public void letGo(Holding holding, boolean ordered) {
+    HeldName held = holding.held();
+    Origin origin = origins.apply(holding.origin());
+    origin.forget(held.apex(), held.name());
+    if (!isFetched(origin, held)) {
+      holdings.remove(held);
+    } else if (ordered) {
+      holdings.setStage(holding, Stage.ORDERED);
+    } else if (holding.stage() != Stage.TOLD && holding.stage() != Stage.ORDERED) {
+      holdings.setStage(holding, Stage.IDLE);
+    }
+  }
+
+  /**
+   * No reply is taken from an origin that has lost the zone, and a name whose subscription ended
+   * while its zone was whole gets none.
+   */
+  private boolean isFetched(Origin origin, HeldName held) {
+    Zones zones = replica.zones().snapshot();
+    Zone zone = zones.get(held.apex());
+    return zone != null
+        && !zone.whole()
+        && zone.verdict(held.name()) != null
+        && Leftovers.speaksFor(origin, zones, held.apex());
+  }
+
+  /** Called as a request to forget is due to leave. Returns whether it still holds. */
+  boolean confirmForget(Origin origin, NameRequest request) {
+    HeldName held = new HeldName(request.apex(), request.name());
+    Holding holding = holdings.get(held);
+    if (holding != null && holding.stage() == Stage.IDLE) {
+      holdings.setStage(holding, Stage.TOLD);
+    }
+    return holding == null || holding.stage() != Stage.RECALLED || !isFetched(origin, held);
+  }
+
+  public void use(HeldName held) {
+    Holding holding = holdings.get(held);
+    long now = replica.elapsed();
+    if (holding == null || !holding.isUseNews(now)) {
+      return;
+    }
+    if (holding.stage() == Stage.TOLD) {
+      origins.apply(holding.origin()).follow(held.name());
+    }
+    if (holding.stage().isLeaving()) {
+      holdings.setStage(holding, Stage.RECALLED);
+    }
+    holdings.put(held, holding.origin(), now);
+  }
+
+  /** The origin has sent a name that was asked for, so it expires like any newly fetched one. */
+  void fetched(HeldName held) {
+    Holding holding = holdings.get(held);
+    if (holding != null && holding.stage() == Stage.ORDERED) {
+      holdings.setStage(holding, Stage.HELD);
+    }
+    use(held);
+  }
+
+  /** Counts an answer as a use of its held names. */
+  public void use(Answer answer) {
+    for (Answer.Source source : answer.zones()) {
+      Zone zone = source.zone();
+      for (Name name : answer.chain()) {
+        if (name.isWithin(zone.apex())) {
+          use(new HeldName(zone.apex(), name));
+        }
+      }
+    }
+  }
+
+  /** An alias now leads here, so this name and those that follow it must last as long. */
+  void useTarget(Name target) {
+    Zones zones = replica.zones().snapshot();
+    Zone zone = zones.enclosing(target);
+    if (zone != null) {
+      // The reply that moved the alias may have dropped the target, which no lookup then finds.
+      use(new HeldName(zone.apex(), target));
+    }
+    use(Lookup.answer(zones, target, Type.A, replica.time()));
+  }
+}

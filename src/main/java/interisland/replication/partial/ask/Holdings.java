@@ -1,0 +1,141 @@
+package interisland.replication.partial.ask;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.replication.partial.wire.PartialTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** When each held name was last known to be used. The state loop owns it. */
+public final class Holdings {
+  public static final long DAY_MS = 86_400_000;
+
+  /** Longer than an answered ticket is kept, so that answering a ticket pins its names. */
+  public static final long IDLE_MS = 45 * DAY_MS;
+
+  /** A use this soon after the last one is not worth a write. */
+  static final long GRAIN_MS = 7 * DAY_MS;
+
+  public static final byte[] PREFIX = PartialTable.HELD.key().toBytes();
+
+  /**
+   * How far a name's {@link Expiry} has got, from format 4. The order is part of the disk format.
+   */
+  enum Stage {
+    HELD,
+    /** A request to forget it is queued. */
+    IDLE,
+    /** That request has left. */
+    TOLD,
+    /** It has been used since, so no such request may leave. */
+    RECALLED,
+    /** An operator has dropped it, which neither idleness nor a use changes. */
+    ORDERED;
+
+    boolean isLeaving() {
+      return this == IDLE || this == TOLD;
+    }
+  }
+
+  /** One row. */
+  public record Holding(HeldName held, long usedAt, String origin, Stage stage) {
+    @SuppressWarnings("EnumOrdinal")
+    public // the order is the format
+    static Holding of(Page.Row row) {
+      Name apex = Name.fromWire(row.key(), PREFIX.length);
+      Name name = Name.fromWire(row.key(), PREFIX.length + apex.length());
+      ByteReader in = new ByteReader(row.value());
+      return new Holding(
+          new HeldName(apex, name),
+          in.varint(),
+          in.text(),
+          in.remaining() == 0 ? Stage.HELD : Stage.values()[in.u8()]);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // the order is the format
+    private byte[] value() {
+      ByteWriter out = new ByteWriter().varint(usedAt).text(origin);
+      return (stage == Stage.HELD ? out : out.u8(stage.ordinal())).toBytes();
+    }
+
+    /** Whether a use at this time is worth a write. */
+    public boolean isUseNews(long now) {
+      return stage.isLeaving() || now - usedAt > GRAIN_MS;
+    }
+  }
+
+  private final Store store;
+
+  public Holdings(Store store) {
+    this.store = store;
+  }
+
+  public @Nullable Holding get(HeldName held) {
+    byte[] key = key(held);
+    byte[] value = store.get(key);
+    return value == null ? null : Holding.of(new Page.Row(key, value));
+  }
+
+  public void put(HeldName held, String origin, long now) {
+    Holding before = get(held);
+    if (before == null) {
+      NameCount.add(store, 1);
+    }
+    Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;
+    store.put(key(held), new Holding(held, now, origin, stage).value());
+  }
+
+  void setStage(Holding holding, Stage stage) {
+    store.put(
+        key(holding.held),
+        new Holding(holding.held, holding.usedAt, holding.origin, stage).value());
+  }
+
+  public void remove(HeldName held) {
+    NameCount.delete(store, key(held));
+  }
+
+  /** Removes the rows of a zone, which are this many. */
+  public void removeAll(Name apex, long count) {
+    if (count > 0) {
+      store.deletePrefix(prefix(apex));
+      NameCount.add(store, -count);
+    }
+  }
+
+  void removeUnless(Name apex, Predicate<Name> kept) {
+    Page.walk(
+        store,
+        prefix(apex),
+        row -> {
+          HeldName held = Holding.of(row).held();
+          if (!kept.test(held.name())) {
+            remove(held);
+          }
+        });
+  }
+
+  public List<Name> namesIn(Name apex) {
+    List<Name> names = new ArrayList<>();
+    Page.walk(store, prefix(apex), row -> names.add(Holding.of(row).held().name()));
+    return names;
+  }
+
+  boolean anyIn(Name apex) {
+    return Page.read(store, prefix(apex), Store.after(prefix(apex)), 0).next() != null;
+  }
+
+  public static byte[] prefix(Name apex) {
+    return PartialTable.HELD.key().raw(apex.wire()).toBytes();
+  }
+
+  private static byte[] key(HeldName held) {
+    return PartialTable.HELD.key().raw(held.apex().wire()).raw(held.name().wire()).toBytes();
+  }
+}

@@ -1,0 +1,154 @@
+package interisland.replication.partial.ask;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.replication.partial.wire.LateReply;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.ReplySection.Item;
+import interisland.replication.partial.wire.ZoneLists;
+import interisland.zone.Zone;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Brings {@link LateReply late replies} into the partial replicas. It is for the state loop. */
+record LateReader(
+    StateContext replica,
+    ZoneLists lists,
+    Holdings holdings,
+    ReplicaDrafts drafts,
+    Repairs repairs,
+    EarlyReplies early,
+    PartialListener listener) {
+  boolean isDue(Origin origin) {
+    return sealedZone(origin) != null || due(origin) != null;
+  }
+
+  /** A zone whose verdicts have waited for its seal. They go in before it is told of again. */
+  @Nullable Name sealedZone(Origin origin) {
+    return origin.lateByZone.apexes().stream()
+        .filter(apex -> origin.ended.isEmpty() && origin.staged(apex).isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether a zone lacks none of this many late replies. An apex may wait for its other zone. */
+  boolean hasAll(Origin origin, Name apex, long count) {
+    return count == origin.applied.late
+        && origin.lateByZone.apexes().stream()
+            .noneMatch(other -> other.isWithin(apex) || apex.isWithin(other));
+  }
+
+  /** Takes those that are due, until they come to this many names. */
+  void release(Origin origin, int names) {
+    for (int taken = 0; taken < names; ) {
+      Name sealed = sealedZone(origin);
+      LateReply reply =
+          sealed == null ? due(origin) : LateReply.read(origin.lateByZone.take(sealed));
+      if (reply == null) {
+        return;
+      }
+      if (sealed == null) {
+        origin.late.dropFirst();
+        origin.applied.late = reply.number();
+        origin.applied.save();
+      }
+      take(origin, setAside(origin, reply));
+      taken += 1 + reply.sections().stream().mapToInt(part -> part.items().size()).sum();
+    }
+  }
+
+  /**
+   * The next late reply, if the replies before it have been shown. Before format 4, none of its
+   * zones may have a reply under way either.
+   */
+  private @Nullable LateReply due(Origin origin) {
+    if (origin.late.isEmpty() || !origin.ended.isEmpty()) {
+      return null;
+    }
+    LateReply reply = LateReply.read(origin.late.first());
+    return reply.after() <= origin.applied.replies ? reply : null;
+  }
+
+  private static List<ReplySection> unsealed(Origin origin, LateReply reply) {
+    return reply.sections().stream().filter(part -> !origin.staged(part.apex()).isEmpty()).toList();
+  }
+
+  /** Queues the names of zones that await a seal, and returns the rest. */
+  private static LateReply setAside(Origin origin, LateReply reply) {
+    LateReply rest = reply;
+    for (ReplySection part : unsealed(origin, reply)) {
+      Set<Name> names = part.items().stream().map(Item::name).collect(Collectors.toSet());
+      origin.lateByZone.add(part.apex(), rest.only(names::contains).toBytes());
+      rest = rest.only(name -> !names.contains(name));
+    }
+    return rest;
+  }
+
+  private void take(Origin origin, LateReply reply) {
+    // In format 3, an apex may come with the verdicts of both its zones.
+    Map<Name, Arrival> arrivals = new LinkedHashMap<>();
+    for (ReplySection section : reply.sections()) {
+      Name apex = section.apex();
+      Zone zone = replica.zones().snapshot().get(apex);
+      boolean shown =
+          zone != null
+              && !zone.whole()
+              && zone.soa() != null
+              && zone.info().origin().equals(origin.island)
+              && !repairs.has(origin, apex)
+              && !lists.isForked(apex);
+      long digest = zone == null || zone.size() == 0 ? 0 : drafts.digest(apex);
+      for (Item item : section.items()) {
+        Name name = item.name();
+        Origin.Wanted wanted = origin.wanted(name);
+        if (wanted == null || wanted.sentAt() == 0) {
+          continue;
+        }
+        boolean confirms =
+            zone != null
+                && zone.whole()
+                && !reply.hasTwoVerdicts(name)
+                && wanted.sentAt() <= reply.heard();
+        if (confirms && early.confirmLate(origin, apex, name)) {
+          continue;
+        }
+        boolean right =
+            shown
+                && item.verdict() != null
+                && wanted.sentAt() <= reply.heard()
+                && requireNonNull(zone).verdict(name) == null;
+        if (right) {
+          replica.zones().hold(apex, name, item.verdict());
+          digest += ReplySection.digest(apex, name, item.verdict());
+          holdings.put(new HeldName(apex, name), origin.island, replica.elapsed());
+        }
+        arrivals.merge(
+            name,
+            right ? Misses.arrival(replica, apex, name) : Arrival.OTHER,
+            (first, second) -> first == second ? first : Arrival.OTHER);
+      }
+      if (shown) {
+        drafts.setDigest(apex, digest);
+      } else if (zone != null && zone.whole()) {
+        section.items().forEach(item -> origin.forget(apex, item.name()));
+      }
+    }
+    settle(origin, arrivals);
+  }
+
+  private void settle(Origin origin, Map<Name, Arrival> arrivals) {
+    arrivals.forEach(
+        (name, arrival) -> {
+          origin.settle(name);
+          listener.arrived(name, arrival);
+        });
+    arrivals.clear();
+  }
+}

@@ -1,0 +1,79 @@
+package interisland.replication.partial.ask;
+
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.zone.Claim;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** Finds the zone and the island from which a missing name must come. Any thread may call. */
+public final class Misses {
+  private Misses() {}
+
+  /** The zone that a missing name must come into. */
+  public static @Nullable Zone source(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    boolean shown = zone != null && !zone.info().withheld();
+    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
+    return resolver == null ? zone : resolver;
+  }
+
+  /**
+   * What a verdict that has taken effect in this zone is to the name's tickets. It confirms nothing
+   * while another zone denies the name here, since that zone has yet to hear of a new cut or of its
+   * own end.
+   */
+  static Arrival arrival(StateContext replica, Name apex, Name name) {
+    Zone shown = source(replica.zones().snapshot(), name);
+    Verdict other = shown == null || shown.apex().equals(apex) ? null : shown.verdict(name);
+    return other != null && other.kind() == Verdict.Kind.ABSENT ? Arrival.OTHER : Arrival.REPLY;
+  }
+
+  /** The name is here, and shows as soon as its zone has caught up. */
+  public static boolean isWithheld(@Nullable Zone zone, Name name) {
+    return zone != null
+        && zone.info().withheld()
+        && (zone.whole() || (zone.verdict(name) != null && !(mayNeverBeSealed(zone))));
+  }
+
+  /**
+   * A restore cannot ask about the history of a replica that has no check, such as a resolver's.
+   * Its origin says nothing of it if all its names have gone to other zones, so a miss must ask.
+   */
+  private static boolean mayNeverBeSealed(Zone zone) {
+    return zone.soa() != null && !zone.info().barred() && ReplySection.check(zone.head()) == 0;
+  }
+
+  /** The name whose zone is missed: for the DS set of an apex, the zone above. */
+  public static Name anchor(Zones zones, Name name, int type) {
+    return type == Type.DS && Delegations.missesParent(zones, name) && isSettled(zones, name)
+        ? name.parent()
+        : name;
+  }
+
+  /** A refusal ends all of a name's tickets, so no name is awaited from two zones at once. */
+  private static boolean isSettled(Zones zones, Name apex) {
+    Zone zone = zones.get(apex);
+    return zone == null ? !zones.isUnlisted(apex.wire(), 0, apex.length()) : shows(zone, apex);
+  }
+
+  private static boolean shows(Zone zone, Name name) {
+    return !zone.info().withheld() && zone.verdict(name) != null;
+  }
+
+  /** The name's zone is between two origins, so there is nobody to ask yet. */
+  public static boolean isAwaited(Zones zones, Name anchor) {
+    return zones.isAwaited(anchor.wire(), anchor.length(), zones.enclosing(anchor));
+  }
+
+  public static @Nullable String islandOf(Zones zones, Name anchor) {
+    Zone zone = zones.enclosing(anchor);
+    Claim claim = zones.claim(anchor);
+    return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+  }
+}

@@ -1,0 +1,267 @@
+package interisland.replication.partial.ask;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.RequestCounts;
+import interisland.replication.partial.wire.Turn;
+import interisland.replication.partial.wire.TurnQueue;
+import interisland.replication.partial.wire.ZoneQueues;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this island has asked of one other. A name is outstanding from its first miss until its
+ * reply takes effect, and is requested once in that time (P7). The state loop owns it.
+ */
+public final class Origin {
+  static final int NAMES_PER_MESSAGE = 1000;
+  private static final byte[] SENT_COUNT = PartialTable.SENT_COUNT.key().toBytes();
+
+  /**
+   * An outstanding name.
+   *
+   * @param sentAt the mission time of its request, or 0 while it is queued
+   * @param turn the best of its requesters'
+   * @param waiters 0 if it was stored in format 1, and so is not in the backlog
+   * @param number its number in the backlog
+   * @param twoAnswers two zones have answered it, and neither has been sealed since
+   */
+  public record Wanted(long sentAt, Turn turn, long waiters, long number, boolean twoAnswers) {
+    static final Wanted UNCOUNTED = new Wanted(0, Turn.LAST, 0, 0);
+
+    Wanted(long sentAt, Turn turn, long waiters, long number) {
+      this(sentAt, turn, waiters, number, false);
+    }
+
+    static Wanted read(byte[] row) {
+      ByteReader in = new ByteReader(row);
+      long sentAt = in.varint();
+      return in.remaining() == 0
+          ? UNCOUNTED.sent(sentAt)
+          : new Wanted(
+              sentAt, new Turn(in.u8(), in.u8()), in.varint(), in.varint(), in.remaining() > 0);
+    }
+
+    byte[] toBytes() {
+      ByteWriter out = new ByteWriter().varint(sentAt);
+      if (waiters > 0) {
+        out.u8(turn.level()).u8(turn.weight()).varint(waiters).varint(number);
+      }
+      return (twoAnswers ? out.u8(1) : out).toBytes();
+    }
+
+    Wanted sent(long time) {
+      return new Wanted(time, turn, waiters, number);
+    }
+
+    Turn shared() {
+      return turn.sharedBy(waiters);
+    }
+  }
+
+  public final String island;
+  final TurnQueue unsent;
+  final StoredQueue parked;
+  final StoredQueue early;
+  final StoredQueue ended;
+  final StoredQueue late;
+  final ZoneQueues earlyByZone;
+  final ZoneQueues lateByZone;
+  final RequestCounts applied;
+  final StoredQueue reviews;
+  public final RequestBacklog backlog;
+  private final StateContext replica;
+  private final Store store;
+
+  Origin(StateContext replica, String island) {
+    this.replica = replica;
+    this.island = island;
+    store = replica.store();
+    unsent = new TurnQueue(store, island, PartialTable.UNSENT_BY_TURN, PartialTable.UNSENT);
+    parked = new StoredQueue(store, PartialTable.PARKED.key(island).toBytes());
+    early = new StoredQueue(store, PartialTable.EARLY.key(island).toBytes());
+    ended = new StoredQueue(store, PartialTable.ENDED.key(island).toBytes());
+    late = new StoredQueue(store, PartialTable.LATE.key(island).toBytes());
+    earlyByZone = new ZoneQueues(store, PartialTable.EARLY_BY_ZONE.key(island).toBytes());
+    lateByZone = new ZoneQueues(store, PartialTable.LATE_BY_ZONE.key(island).toBytes());
+    applied = new RequestCounts(store, PartialTable.APPLIED.key(island).toBytes());
+    reviews = new StoredQueue(store, PartialTable.TO_ASK_AGAIN.key(island).toBytes());
+    backlog = new RequestBacklog(store, island);
+  }
+
+  /** How many names this island has requested of all origins. */
+  static long requestsSent(Store store) {
+    byte[] count = store.get(SENT_COUNT);
+    return count == null ? 0 : new ByteReader(count).varint();
+  }
+
+  /** Makes a name outstanding. A further waiter may move it up, until it has been requested. */
+  public Wanted ask(Name name, Turn turn, boolean newWaiter) {
+    byte[] row = store.probe(key(name));
+    if (row == null) {
+      NameCount.add(store, 1);
+      return queue(name, counted(name, turn));
+    }
+    Wanted before = Wanted.read(row);
+    if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
+      return before;
+    }
+    Turn best = before.turn.best(turn);
+    int from = before.shared().level();
+    int to = best.sharedBy(before.waiters + 1).level();
+    Wanted after =
+        new Wanted(
+            0,
+            best,
+            before.waiters + 1,
+            from == to ? before.number : backlog.move(from, to, replica.time()));
+    return from == to ? put(name, after) : queue(name, after);
+  }
+
+  /** Queues an outstanding name again, as its request or its reply may be lost. */
+  void askAgain(Name name, Wanted wanted) {
+    Wanted again = wanted.waiters == 0 ? counted(name, Turn.LAST) : wanted.sent(0);
+    queue(name, again);
+  }
+
+  /** Null unless the name is outstanding. Any thread may call. */
+  public @Nullable Wanted wanted(Name name) {
+    byte[] row = store.peek(key(name));
+    return row == null ? null : Wanted.read(row);
+  }
+
+  /** A reply has dropped the name, so no late reply that was written before may bring it. */
+  void voidLateReplies(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.sentAt != 0) {
+      put(name, wanted.sent(Math.max(wanted.sentAt + 1, replica.time())));
+    }
+  }
+
+  /** Both of an apex's zones have answered, and only the one that is sealed last ends the wait. */
+  void expectTwoAnswers(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.sentAt != 0 && wanted.waiters > 0) {
+      put(name, new Wanted(wanted.sentAt, wanted.turn, wanted.waiters, wanted.number, true));
+    }
+  }
+
+  /** Notes that an answer has taken effect, and returns whether it ends the name's wait. */
+  boolean answered(Name name) {
+    Wanted wanted = wanted(name);
+    if (wanted != null && wanted.twoAnswers) {
+      put(name, wanted.sent(wanted.sentAt));
+      return false;
+    }
+    settle(name, wanted);
+    return true;
+  }
+
+  void forget(Name apex, Name name) {
+    unsent.add(new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST));
+  }
+
+  /** Subscribes to a name again, behind the request to forget it. */
+  void follow(Name name) {
+    unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, Turn.LAST));
+  }
+
+  public boolean isOutstanding(Name name) {
+    return store.get(key(name)) != null;
+  }
+
+  void settle(Name name) {
+    settle(name, wanted(name));
+  }
+
+  private void settle(Name name, @Nullable Wanted wanted) {
+    if (wanted != null) {
+      store.delete(key(name));
+      NameCount.add(store, -1);
+      if (wanted.waiters > 0) {
+        backlog.leave(wanted.shared().level(), wanted.sentAt);
+      }
+    }
+  }
+
+  /** Takes queued requests for one message in the format that the origin reads. */
+  byte[] writeMessage(int maxBytes, Expiry expiry) {
+    ByteWriter message = NameRequest.startMessage(Math.max(1, replica.time()));
+    long sent = requestsSent(store);
+    int names = 0;
+    // A message is read only once it is whole, so even in one lane light requests have their own.
+    boolean heavy = unsent.hasNext(true);
+    do {
+      NameRequest request = unsent.take();
+      if (request.kind() == NameRequest.Kind.ASK) {
+        // A name that moved up was queued twice.
+        Wanted wanted = wanted(request.name());
+        if (wanted == null || wanted.sentAt != 0) {
+          continue;
+        }
+        put(request.name(), wanted.sent(Math.max(1, replica.time())));
+        sent++;
+      } else if (request.kind() == NameRequest.Kind.FORGET
+          && !expiry.confirmForget(this, request)) {
+        continue;
+      }
+      message.raw((request).toBytes());
+    } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy));
+    store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
+    return message.toBytes();
+  }
+
+  StoredQueue staged(Name apex) {
+    return new StoredQueue(store, PartialTable.STAGED.key(island).raw(apex.wire()).toBytes());
+  }
+
+  byte[] aheadKey(Name apex) {
+    return PartialTable.AHEAD.key(island).raw(apex.wire()).toBytes();
+  }
+
+  byte[] lastSealKey(Name apex) {
+    return PartialTable.LAST_SEALS.key(island).raw(apex.wire()).toBytes();
+  }
+
+  void dropLateReplies() {
+    late.clear();
+    lateByZone.clear();
+  }
+
+  /** Drops all that was under way. The outstanding names must then be asked for again. */
+  void startOver() {
+    unsent.clear();
+    parked.clear();
+    early.clear();
+    earlyByZone.clear();
+    ended.clear();
+    reviews.clear();
+    store.deletePrefix(PartialTable.STAGED.key(island).toBytes());
+    store.deletePrefix(PartialTable.AHEAD.key(island).toBytes());
+    store.deletePrefix(PartialTable.REPAIRS.key(island).toBytes());
+    store.deletePrefix(PartialTable.LAST_SEALS.key(island).toBytes());
+  }
+
+  private Wanted counted(Name name, Turn turn) {
+    return new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
+  }
+
+  private Wanted queue(Name name, Wanted wanted) {
+    unsent.add(NameRequest.of(NameRequest.Kind.ASK, name, wanted.shared()));
+    return put(name, wanted);
+  }
+
+  private Wanted put(Name name, Wanted wanted) {
+    store.put(key(name), wanted.toBytes());
+    return wanted;
+  }
+
+  private byte[] key(Name name) {
+    return PartialTable.OUTSTANDING.key(island).raw(name.wire()).toBytes();
+  }
+}

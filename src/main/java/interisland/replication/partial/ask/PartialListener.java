@@ -1,0 +1,11 @@
+package interisland.replication.partial.ask;
+
+import interisland.dns.Name;
+
+/** Hears, while a command is applied, of what may end a miss. */
+public interface PartialListener {
+  void arrived(Name name, Arrival arrival);
+
+  /** Anything at or below this name may have changed. */
+  void zoneChanged(Name apex);
+}

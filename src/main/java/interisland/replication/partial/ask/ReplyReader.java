@@ -1,0 +1,566 @@
+package interisland.replication.partial.ask;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.store.Page;
+import interisland.base.store.StoredQueue;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.dtn.stream.Transport;
+import interisland.origin.serial.LastShown;
+import interisland.replication.feed.Floors;
+import interisland.replication.partial.serve.ReplyWriter;
+import interisland.replication.partial.wire.LateReply;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.Receipt;
+import interisland.replication.partial.wire.Reply;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.ReplySection.Item;
+import interisland.replication.partial.wire.ReplySection.Seal;
+import interisland.replication.partial.wire.ShownSerial;
+import interisland.replication.partial.wire.ZoneLists;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.Overrides;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings an origin's replies into the partial replicas. Invariant: every held name is as the origin
+ * had it at the replica's SOA. Dropping names keeps that true, and is the way out of any doubt. The
+ * state loop owns it.
+ */
+final class ReplyReader {
+
+  /**
+   * A reply with this many names is parked, as a link can bring them faster than nodes apply them.
+   */
+  private static final int HEAVY_ITEMS = 200;
+
+  private static final int BYTES_AN_ANSWER = 200;
+
+  private static final int FEW_ITEMS = 20;
+  private static final int FEW_SECTIONS = 8;
+
+  private final StateContext replica;
+  private final Transport transport;
+  private final ZoneLists lists;
+  private final Holdings holdings;
+  private final Expiry expiry;
+  private final Floors floors;
+  private final Repairs repairs;
+  private final AskingAgain again;
+  private final ReplicaDrafts drafts;
+  private final Recovery recovery;
+  private final Leftovers leftovers;
+  private final LateReader late;
+  private final EarlyReplies early;
+  private final PartialListener listener;
+
+  ReplyReader(
+      StateContext replica,
+      Transport transport,
+      ZoneLists lists,
+      Holdings holdings,
+      Expiry expiry,
+      ReplicaDrafts drafts,
+      Recovery recovery,
+      Leftovers leftovers,
+      PartialListener listener) {
+    this.replica = replica;
+    this.transport = transport;
+    this.lists = lists;
+    this.holdings = holdings;
+    this.expiry = expiry;
+    floors = new Floors(replica.store());
+    again = new AskingAgain(replica, transport);
+    repairs = new Repairs(replica);
+    this.drafts = drafts;
+    this.recovery = recovery;
+    this.leftovers = leftovers;
+    early = new EarlyReplies(replica, holdings, listener);
+    late = new LateReader(replica, lists, holdings, drafts, repairs, early, listener);
+    this.listener = listener;
+  }
+
+  void read(Origin origin, byte[] message) {
+    Reply reply = Reply.read(message);
+    recovery.follow(origin, reply, message);
+    noteSize(origin, reply.sections(), message);
+    boolean light = items(reply) < HEAVY_ITEMS && longRuns(origin, reply).isEmpty();
+    if (light && origin.parked.isEmpty() && mayTake(origin, reply.epoch())) {
+      take(origin, reply);
+    } else {
+      origin.parked.add(message);
+    }
+  }
+
+  void readLate(Origin origin, byte[] message) {
+    noteSize(origin, LateReply.read(message).sections(), message);
+    origin.late.add(message);
+  }
+
+  private void noteSize(Origin origin, List<ReplySection> sections, byte[] message) {
+    List<Item> items = sections.stream().flatMap(section -> section.items().stream()).toList();
+    long asked = items.stream().filter(Item::asked).count();
+    // A few names say more of a reply's head than of theirs, and changes nothing of either.
+    if (asked > Math.max(FEW_ITEMS, items.size() / 4)) {
+      origin.backlog.replied((int) asked, message.length);
+    }
+  }
+
+  private static int items(Reply reply) {
+    return reply.homeless().size()
+        + reply.sections().stream().mapToInt(section -> section.items().size()).sum();
+  }
+
+  boolean canRelease(Origin origin) {
+    return !origin.ended.isEmpty()
+        || canUnpark(origin)
+        || late.isDue(origin)
+        || early.isDue(origin, replica.clock().elapsed());
+  }
+
+  void release(Origin origin) {
+    long work = noteMore(origin, 0);
+    late.release(origin, HEAVY_ITEMS);
+    // One at a time, replies could come faster than they leave, and the queue never empty.
+    while (work < HEAVY_ITEMS && canUnpark(origin)) {
+      Reply reply = Reply.read(origin.parked.first());
+      if (work > 0 && !longRuns(origin, reply).isEmpty()) {
+        break;
+      }
+      origin.parked.dropFirst();
+      take(origin, reply);
+      work +=
+          Math.max(
+              1,
+              reply.homeless().size()
+                  + reply.sections().stream().mapToLong(section -> 1 + work(section)).sum());
+      work = noteMore(origin, work);
+    }
+    early.release(origin);
+  }
+
+  /** What a section costs, in answers. A change ends no ticket, and costs far less. */
+  private long work(ReplySection section) {
+    long asked = section.items().stream().filter(Item::asked).count();
+    return asked + section.toBytes().length / BYTES_AN_ANSWER;
+  }
+
+  /** Whether this node could take the next parked reply without rebuilding a long draft. */
+  boolean isPrepared(Origin origin) {
+    return nextLongRuns(origin).stream().allMatch(apex -> drafts.isBuilt(origin, apex));
+  }
+
+  void prepare(Origin origin) {
+    nextLongRuns(origin).stream()
+        .filter(apex -> !drafts.isBuilt(origin, apex))
+        .findFirst()
+        .ifPresent(apex -> drafts.buildMore(origin, apex));
+  }
+
+  private List<Name> nextLongRuns(Origin origin) {
+    return canUnpark(origin) ? longRuns(origin, Reply.read(origin.parked.first())) : List.of();
+  }
+
+  /** The zones that this reply seals after many sections. */
+  private List<Name> longRuns(Origin origin, Reply reply) {
+    return reply.sections().stream()
+        .filter(section -> section.end() instanceof Seal)
+        .map(ReplySection::apex)
+        .filter(apex -> origin.staged(apex).size() > FEW_SECTIONS)
+        .toList();
+  }
+
+  private boolean canUnpark(Origin origin) {
+    return !origin.parked.isEmpty() && mayTake(origin, Reply.epochOf(origin.parked.first()));
+  }
+
+  private boolean mayTake(Origin origin, long epoch) {
+    return origin.ended.isEmpty()
+        && late.sealedZone(origin) == null
+        && lists.accepts(origin.island, epoch);
+  }
+
+  private void take(Origin origin, Reply reply) {
+    long confirmedAt = believed(origin, reply.time());
+    if (reply.extras() != null) {
+      reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
+    }
+    reply.answeredTwice().forEach(origin::expectTwoAnswers);
+    Zones zones = replica.zones().snapshot();
+    for (ReplySection section : reply.sections()) {
+      Zone zone = zones.get(section.apex());
+      if (!Leftovers.speaksFor(origin, zones, section.apex())
+          || (section.apex().equals(Overrides.APEX))) {
+        disown(origin, section, reply.late() > 0);
+      } else if (section.end() == null) {
+        origin.staged(section.apex()).add(section.toBytes());
+        if ((zone == null || !zone.whole())) {
+          endRepairIfFresh(origin, section);
+          drafts.buildMore(origin, section.apex());
+        } else {
+          drafts.remove(section.apex());
+        }
+      } else if ((zone == null || !zone.whole())
+          && lists.isUnlistedAfter(origin.island, section.apex(), reply.time())) {
+        // The list has overtaken this reply, and the zone has been hidden or removed since.
+        remove(
+            origin,
+            new ReplySection(section.apex(), false, section.items(), new ReplySection.Gone()));
+      } else if (section.end() instanceof Seal seal) {
+        // A digest counts every late reply that was written, so it waits for them.
+        Seal checked =
+            late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
+        long aheadMs = Math.max(0, reply.time() - confirmedAt);
+        seal(
+            origin,
+            section,
+            checked,
+            reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt,
+            aheadMs);
+      } else {
+        remove(origin, section);
+      }
+    }
+    for (Name name : reply.homeless()) {
+      settle(origin, name, hasMoved(origin, name) ? Arrival.OTHER : Arrival.NO_ZONE);
+    }
+    if (reply.current()) {
+      confirm(origin, confirmedAt);
+      again.toldAll(origin, confirmedAt);
+    }
+    if (reply.number() != 0) {
+      origin.applied.replies = reply.number();
+      origin.applied.save();
+    }
+    if (reply.extras() != null && reply.extras().wantsReceipt()) {
+      transport.send(
+          origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
+    }
+  }
+
+  /**
+   * The zone is not that island's here: it has moved away, or the two disagree on whose it is.
+   *
+   * @param answeredLate whether it has written a late reply, which may still be on its way
+   */
+  private void disown(Origin origin, ReplySection section, boolean answeredLate) {
+    leftovers.end(origin, section.apex());
+    boolean denied = false;
+    for (Item item : section.items()) {
+      origin.voidLateReplies(item.name());
+      if (item.verdict() != null) {
+        origin.forget(section.apex(), item.name());
+      }
+      if (item.asked()) {
+        boolean moved = hasMoved(origin, item.name());
+        denied |= !moved && !isStillIts(origin, item.name());
+        settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
+      }
+    }
+    // An island that has answered us before may only be telling of a zone that it used to have.
+    // So may one that has kept a zone below, since a reply for its apex speaks of both. A section
+    // with no records goes to any island that has asked, or has held the zone whole.
+    if (denied
+        || (!answeredLate
+            && origin.backlog.answered() == 0
+            && section.items().stream().anyMatch(item -> item.verdict() != null)
+            && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
+      replica
+          .alarms()
+          .report(
+              "foreign-zone",
+              origin.island,
+              "it replied for zone " + section.apex() + ", which is not under its suffixes here");
+    }
+  }
+
+  private boolean isStillIts(Origin origin, Name name) {
+    Claim claim = replica.zones().snapshot().claim(name);
+    return claim != null && claim.island().equals(origin.island);
+  }
+
+  /** Whether a name that was asked of this origin would now be asked of another island. */
+  private boolean hasMoved(Origin origin, Name name) {
+    Zones zones = replica.zones().snapshot();
+    Claim claim = zones.claim(name);
+    return claim != null
+        && !claim.island().equals(origin.island)
+        && !origin.island.equals(Misses.islandOf(zones, name));
+  }
+
+  /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
+  private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs) {
+    Name apex = last.apex();
+    ZoneEditor editor = replica.zones();
+    Zone known = editor.snapshot().get(apex);
+    ReplicaDraft draft = null;
+    if ((known == null || !known.whole())) {
+      endRepairIfFresh(origin, last);
+      draft = drafts.with(origin, last);
+      if (recovery.refuses(origin, known, seal) || !isSound(origin, draft, apex, seal)) {
+        // The zone stays as it is and ages, and its sections stay staged.
+        origin.staged(apex).add(new ReplySection(apex, last.fresh(), last.items(), null).toBytes());
+        replica.store().delete(origin.aheadKey(apex));
+        if (known != null) {
+          recovery.stopFollowing(known);
+        }
+        return;
+      }
+    }
+    drafts.remove(apex);
+    long own =
+        seal.confirmedAt() == ZoneInfo.WITH_ORIGIN
+            ? confirmedAt
+            : believed(origin, seal.confirmedAt() - aheadMs);
+    // Later heartbeats do not vouch for a zone that the origin has stopped telling of.
+    boolean follows = seal.confirmedAt() == ZoneInfo.WITH_ORIGIN && !seal.last();
+    if (!follows && own == ZoneInfo.WITH_REPLIES) {
+      own = editor.snapshot().confirmedAt(ZoneInfo.replySource(origin.island));
+    }
+    ZoneInfo info = new ZoneInfo(origin.island, seal.staleAfterMs(), own, false);
+    if (editor.snapshot().get(apex) == null) {
+      long floor = floors.take(origin.island, apex, seal.epoch());
+      editor.installPartial(apex, info, ReplySection.head(seal.epoch(), floor));
+    }
+    Zone zone = requireNonNull(editor.snapshot().get(apex));
+    if (zone.whole()) {
+      repairs.end(origin, apex);
+      early.sealed(origin, apex, seal);
+      end(origin, last);
+      return;
+    }
+    replica.store().delete(origin.lastSealKey(apex));
+    // A replica without an SOA may have been whole until now, and its head says what it showed.
+    boolean outrun = askToPass(origin, zone, seal);
+    boolean behind = zone.soa() == null && (outrun || seal.isBehind(zone.head()));
+    if (draft == null) {
+      forEachPart(origin, last, part -> holdInFormat1(origin, part));
+    } else {
+      draft.show();
+      if (draft.isFresh()) {
+        again.begin(origin, AskingAgain.Scope.LOST, apex);
+      }
+      drafts.setDigest(apex, draft.digest());
+      end(origin, last);
+    }
+    if (!behind) {
+      editor.advance(apex, seal.soa(), seal.head());
+    }
+    editor.setInfo(apex, info.withWithheld(behind));
+    if (follows && own != ZoneInfo.WITH_REPLIES) {
+      replica.store().put(origin.aheadKey(apex), new byte[0]);
+    } else if (!follows) {
+      replica.store().delete(origin.aheadKey(apex));
+    }
+    if (zone.info().withheld() && !behind) {
+      listener.zoneChanged(apex);
+    }
+    if (seal.last()) {
+      recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex)));
+    }
+  }
+
+  /** Whether a resolver's zone has yet to pass what was shown of it from its last origin. */
+  private boolean askToPass(Origin origin, Zone zone, Seal seal) {
+    boolean unshown = zone.soa() == null || zone.info().barred();
+    LastShown last =
+        unshown && Delegations.isResolvers(seal.soa())
+            ? LastShown.read(replica.store(), zone.apex())
+            : null;
+    if (last == null
+        || last.origin().equals(origin.island)
+        || Serials.isNewer(Serials.of(seal.soa()), last.serial())) {
+      return false;
+    }
+    transport.send(
+        origin.island,
+        Transport.Channel.REQUEST,
+        new ShownSerial(zone.apex(), last.serial()).toBytes());
+    return true;
+  }
+
+  private void endRepairIfFresh(Origin origin, ReplySection section) {
+    if (section.fresh()) {
+      repairs.end(origin, section.apex());
+    }
+  }
+
+  /** Whether the draft matches its seal. If not, the origin is asked to send the zone afresh. */
+  private boolean isSound(Origin origin, ReplicaDraft draft, Name apex, Seal seal) {
+    boolean awaited = repairs.has(origin, apex);
+    Long digest = seal.digest();
+    if (digest == null ? !awaited : digest == draft.digest()) {
+      repairs.end(origin, apex);
+      return true;
+    }
+    Zone zone = replica.zones().snapshot().get(apex);
+    boolean empty = zone == null || zone.size() == 0;
+    if (!awaited) {
+      repairs.begin(origin, apex, !empty);
+    }
+    // A replica that was emptied lacks names, but has none that could be wrong.
+    return empty && digest != null;
+  }
+
+  /** Notes the names of a run of sections that has ended: at once, or if it is long in slices. */
+  private void end(Origin origin, ReplySection last) {
+    StoredQueue staged = origin.staged(last.apex());
+    if (staged.isEmpty()) {
+      forEachPart(origin, last, part -> note(origin, part, last.end()));
+    } else {
+      staged.add(last.toBytes());
+      origin.ended.add(new ReplySection(last.apex(), false, List.of(), last.end()).toBytes());
+    }
+  }
+
+  /** Returns the work that the command has done, with this. */
+  private long noteMore(Origin origin, long done) {
+    long work = done;
+    while (work < HEAVY_ITEMS && !origin.ended.isEmpty()) {
+      ReplySection end = ReplySection.read(new ByteReader(origin.ended.first()));
+      StoredQueue staged = origin.staged(end.apex());
+      while (work < HEAVY_ITEMS && !staged.isEmpty()) {
+        ReplySection part = ReplySection.read(new ByteReader(staged.take()));
+        note(origin, part, end.end());
+        work += Math.max(1, work(part));
+      }
+      if (staged.isEmpty()) {
+        origin.ended.dropFirst();
+      }
+    }
+    return work;
+  }
+
+  private void note(Origin origin, ReplySection part, ReplySection.@Nullable End end) {
+    Zone zone = replica.zones().snapshot().get(part.apex());
+    if (end instanceof Seal seal && zone != null && zone.whole()) {
+      early.passOver(origin, part, seal);
+      return;
+    }
+    for (Item item : part.items()) {
+      HeldName held = new HeldName(part.apex(), item.name());
+      if (item.verdict() == null) {
+        origin.voidLateReplies(item.name());
+      }
+      if (end instanceof Seal) {
+        note(origin, held, item, !item.asked() && holdings.get(held) == null);
+      } else {
+        holdings.remove(held);
+        if (item.asked()) {
+          settle(origin, item.name(), Arrival.OTHER);
+        }
+      }
+    }
+  }
+
+  private void note(Origin origin, HeldName held, Item item, boolean added) {
+    if (item.verdict() == null) {
+      holdings.remove(held);
+    } else if (added || item.asked()) {
+      holdings.put(held, origin.island, replica.elapsed());
+    }
+    if (item.verdict() != null) {
+      if (item.asked()) {
+        expiry.fetched(held);
+      }
+      Name target = ReplyWriter.target(item);
+      if (target != null) {
+        expiry.useTarget(target);
+      }
+    }
+    if (item.asked()) {
+      boolean ends = origin.answered(item.name());
+      listener.arrived(
+          item.name(), ends ? Misses.arrival(replica, held.apex(), item.name()) : Arrival.OTHER);
+    } else if (added && item.verdict() != null && origin.isOutstanding(item.name())) {
+      listener.arrived(item.name(), Arrival.OTHER);
+    }
+  }
+
+  /** An origin whose clock is ahead must not make its zones look younger than they can be. */
+  private long believed(Origin origin, long stated) {
+    return lists.believed(origin.island, stated, replica.time());
+  }
+
+  private static void forEachPart(Origin origin, ReplySection last, Consumer<ReplySection> action) {
+    StoredQueue staged = origin.staged(last.apex());
+    while (!staged.isEmpty()) {
+      action.accept(ReplySection.read(new ByteReader(staged.take())));
+    }
+    action.accept(last);
+  }
+
+  private void holdInFormat1(Origin origin, ReplySection section) {
+    Name apex = section.apex();
+    ZoneEditor editor = replica.zones();
+    Zone zone = requireNonNull(editor.snapshot().get(apex));
+    if (section.fresh() && zone.size() > 0) {
+      editor.installPartial(apex, zone.info(), zone.head());
+      zone = requireNonNull(editor.snapshot().get(apex));
+    }
+    for (Item item : section.items()) {
+      HeldName held = new HeldName(apex, item.name());
+      boolean added = item.verdict() != null && zone.verdict(item.name()) == null;
+      editor.hold(apex, item.name(), item.verdict());
+      note(origin, held, item, added);
+    }
+  }
+
+  private void remove(Origin origin, ReplySection last) {
+    Name apex = last.apex();
+    drafts.remove(apex);
+    repairs.end(origin, apex);
+    end(origin, last);
+    replica.store().delete(origin.aheadKey(apex));
+    replica.store().delete(origin.lastSealKey(apex));
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone == null || zone.whole()) {
+      return;
+    }
+    if (lists.isForked(apex)) {
+      return; // its origin may have forgotten it, so only the list or an adoption lets it go
+    }
+    // The list decides whether a listed zone exists: it may already know of a successor.
+    if (lists.isListed(apex)) {
+      replica.zones().installPartial(apex, zone.info().withConfirmedAt(0), zone.head());
+    } else {
+      recovery.drop(zone);
+    }
+    leftovers.zoneChanged(apex);
+    listener.zoneChanged(apex);
+  }
+
+  private void settle(Origin origin, Name name, Arrival arrival) {
+    origin.settle(name);
+    listener.arrived(name, arrival);
+  }
+
+  /** One time stands for all of an origin's zones, so a heartbeat costs an idle zone nothing. */
+  private void confirm(Origin origin, long time) {
+    ZoneEditor editor = replica.zones();
+    editor.setConfirmedAt(ZoneInfo.replySource(origin.island), time);
+    Zones zones = editor.snapshot();
+    byte[] prefix = PartialTable.AHEAD.key(origin.island).toBytes();
+    Page.walk(
+        replica.store(),
+        prefix,
+        row -> {
+          replica.store().delete(row.key());
+          Zone zone = zones.get(Name.fromWire(row.key(), prefix.length));
+          if (zone != null && !zone.whole() && zone.soa() != null) {
+            editor.setInfo(zone.apex(), zone.info().withConfirmedAt(ZoneInfo.WITH_REPLIES));
+          }
+        });
+  }
+}

@@ -1,0 +1,111 @@
+package interisland.replication.partial.serve;
+
+import interisland.base.codec.ByteReader;
+import interisland.cluster.state.LeaderTask;
+import interisland.cluster.state.StateContext;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.Receipt;
+import interisland.replication.partial.wire.ShownSerial;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The origin's side: other islands' requests, and the replies. The state loop owns it. */
+public final class Answering {
+  private final StateContext replica;
+  private final Transport transport;
+  private final Subscriptions subscriptions;
+  private final Consumer<ShownSerial> passing;
+  private final Map<String, List<LeaderTask>> chores = new HashMap<>();
+
+  public Answering(
+      StateContext replica,
+      Transport transport,
+      Subscriptions subscriptions,
+      Consumer<ShownSerial> passing) {
+    this.passing = passing;
+    this.replica = replica;
+    this.transport = transport;
+    this.subscriptions = subscriptions;
+    transport.listen(Transport.Channel.REQUEST, new Requests());
+  }
+
+  public void lead() {
+    for (NameSubscriber subscriber : subscriptions.subscribers()) {
+      chores.computeIfAbsent(subscriber.island, this::choresFor).forEach(LeaderTask::lead);
+    }
+  }
+
+  public void answer(String island, NameResolver resolver, Consumer<ReplyWriter> writing) {
+    NameSubscriber subscriber = subscriptions.subscriber(island);
+    if (!subscriber.isLeaving()) {
+      writing.accept(new ReplyWriter(replica, transport, subscriptions, subscriber, resolver));
+    }
+  }
+
+  public void read(String from, byte[] bytes) {
+    if (new ByteReader(bytes).u8() == Receipt.TAG) {
+      subscriptions.subscriber(from).written.received(Receipt.read(bytes));
+      return;
+    }
+    if (new ByteReader(bytes).u8() == ShownSerial.TAG) {
+      passing.accept(ShownSerial.read(bytes));
+      return;
+    }
+    NameRequest.StreamMessage message = NameRequest.readMessage(bytes);
+    NameSubscriber subscriber = subscriptions.subscriber(from);
+    message.requests().forEach(subscriber.asked::add);
+    if (message.time() > subscriber.written.heard) {
+      subscriber.written.heard = message.time();
+      subscriber.written.save();
+    }
+  }
+
+  public void beginSweep(PartialCommand.BeginSweep command) {
+    Sweep.begin(
+        replica, subscriptions, subscriptions.subscriber(command.island()), command.apex(), true);
+  }
+
+  public void sweepOn(PartialCommand.SweepOn command) {
+    NameSubscriber subscriber = subscriptions.subscriber(command.island());
+    Sweep sweep = subscriber.sweep();
+    if (sweep != null) {
+      sweep.apply(command, replica, transport, subscriptions, subscriber);
+    }
+  }
+
+  private List<LeaderTask> choresFor(String island) {
+    LinkShare share = new LinkShare(replica, transport);
+    ReplyPace pace = new ReplyPace(replica, transport, share);
+    return List.of(
+        chore(island, pace::next),
+        chore(island, pace::nextInBulk),
+        chore(island, new SweepPace(replica, transport, share, subscriptions)::next));
+  }
+
+  private LeaderTask chore(String island, Function<NameSubscriber, @Nullable PartialCommand> next) {
+    return new LeaderTask(
+        replica,
+        () -> {
+          NameSubscriber subscriber = subscriptions.find(island);
+          return subscriber == null ? null : next.apply(subscriber);
+        });
+  }
+
+  private final class Requests implements Transport.Reader {
+    @Override
+    public void read(String from, byte[] message) {
+      Answering.this.read(from, message);
+    }
+
+    @Override
+    public void restarted(String island) {
+      subscriptions.forget(island);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package interisland.replication.partial.serve;
+
+import interisland.dns.Name;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.LocalZones;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the zones in which an origin answers a request.
+ *
+ * @param island the origin
+ * @param format what the island that asks reads
+ */
+record Homes(String island, Zones zones, Subscriptions subscriptions) {
+  /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */
+  List<Zone> of(Name name) {
+    List<Zone> homes = new ArrayList<>(2);
+    for (Name start : List.of(name, name.parent())) {
+      Zone zone = own(enclosing(start));
+      if (zone != null && (homes.isEmpty() || !homes.getFirst().apex().equals(zone.apex()))) {
+        homes.add(zone);
+      }
+    }
+    Zone resolver = homes.isEmpty() ? null : resolving(homes.getFirst(), name);
+    if (resolver != null && !homes.contains(resolver)) {
+      homes.add(resolver);
+    }
+    return homes;
+  }
+
+  /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */
+  @Nullable Zone resolving(Zone zone, Name name) {
+    Zone root = !zone.apex().isRoot() ? own(zones.get(Name.ROOT)) : null;
+    Verdict verdict = root == null ? null : subscriptions.verdictToTell(zone, name);
+    return verdict != null
+            && verdict.kind() == Verdict.Kind.DELEGATED
+            && !LocalZones.covers(Name.ROOT, name)
+        ? root
+        : null;
+  }
+
+  /** A hidden zone's names belong to the zone above it. */
+  private @Nullable Zone enclosing(Name name) {
+    Zone zone = zones.enclosing(name);
+    boolean hidden = zone != null && zone.info().origin().equals(island) && own(zone) == null;
+    return zone != null && hidden && !zone.apex().isRoot() ? enclosing(zone.apex().parent()) : zone;
+  }
+
+  @Nullable Zone own(@Nullable Zone zone) {
+    return zone != null && subscriptions.isOffered(zone) ? zone : null;
+  }
+}

@@ -1,0 +1,44 @@
+package interisland.replication.partial.serve;
+
+import interisland.cluster.state.StateContext;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.RequestCounts;
+import java.util.OptionalLong;
+
+/**
+ * When one subscriber's changes may be written. At the origin, a name's later change replaces its
+ * earlier one, but anywhere further on both would wait, ahead of every other zone's. So changes
+ * stay here while anything is queued on their way: at our link, at a relay, or at the subscriber.
+ * It is for a leader's state loop.
+ */
+record LinkShare(StateContext replica, Transport transport) {
+  /** The link's room is about four seconds. Changes leave half of it to deltas. */
+  private static final int PARTS = 4;
+
+  /** Loss delays receipts too, and a lossy link would idle if each late one stopped the changes. */
+  private static final int REPLIES_UNPACED = 8;
+
+  private static final long RECEIPT_MARGIN_MS = 2000;
+  private static final long RECEIPT_MARGIN_REAL_MS = 1000;
+
+  /** The bytes that a reply of changes may have now. */
+  int room(NameSubscriber subscriber) {
+    String island = subscriber.island;
+    long part = transport.room(island, Transport.Channel.CONTROL) / PARTS;
+    boolean clear =
+        transport.room(island, Transport.Channel.REPLY) > part * (PARTS - 1)
+            && !transport.isBackedUp(island, Transport.Channel.REPLY)
+            && !(subscriber.hasBacklog() && isReceiptOverdue(subscriber));
+    return clear ? Math.clamp(part, 1, ReplyWriter.MAX_BYTES) : 0;
+  }
+
+  private boolean isReceiptOverdue(NameSubscriber subscriber) {
+    RequestCounts written = subscriber.written;
+    OptionalLong due =
+        written.awaited == 0 || written.replies - written.awaited < REPLIES_UNPACED
+            ? OptionalLong.empty()
+            : transport.roundTrip(subscriber.island, written.awaitedSince);
+    long margin = Math.max(RECEIPT_MARGIN_MS, replica.clock().during(RECEIPT_MARGIN_REAL_MS));
+    return due.isPresent() && replica.clock().now() > due.getAsLong() + margin;
+  }
+}

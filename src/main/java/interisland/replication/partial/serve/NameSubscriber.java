@@ -1,0 +1,189 @@
+package interisland.replication.partial.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.RequestCounts;
+import interisland.replication.partial.wire.TurnQueue;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An island that asks this one for names. The state loop owns it. */
+public final class NameSubscriber {
+  public final String island;
+  final TurnQueue asked;
+  final Marks marks;
+
+  /** Requests for a zone that was being swept. */
+  final TurnQueue heldUp;
+
+  final RequestCounts written;
+
+  /** The zones whose {@link Served#checked} is not set. */
+  final NavigableSet<Name> unchecked = new TreeSet<>();
+
+  /** The zones whose {@link Served#due} is set. */
+  final NavigableSet<Name> due = new TreeSet<>();
+
+  private final Store store;
+  private final NavigableMap<Name, Served> zones = new TreeMap<>();
+  private @Nullable Sweep sweep;
+  private byte @Nullable [] leavingFrom;
+
+  NameSubscriber(Store store, String island) {
+    this.store = store;
+    this.island = island;
+    asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN, PartialTable.ASKED);
+    heldUp = new TurnQueue(store, island, PartialTable.HELD_UP, null);
+
+    written = new RequestCounts(store, PartialTable.WRITTEN.key(island).toBytes());
+    byte[] swept = store.get(PartialTable.SWEEPS.key(island).toBytes());
+    sweep = swept == null ? null : Sweep.read(swept);
+    leavingFrom = store.get(PartialTable.LEAVING.key(island).toBytes());
+    marks = new Marks(store, island);
+    byte[] prefix = PartialTable.SERVED.key(island).toBytes();
+    Page.walk(
+        store,
+        prefix,
+        row -> {
+          Name apex = Name.fromWire(row.key(), prefix.length);
+          Served served = Served.read(row.value());
+          zones.put(apex, served);
+          if (served.due) {
+            due.add(apex);
+          }
+          if (!served.checked) {
+            unchecked.add(apex);
+          }
+        });
+  }
+
+  @Nullable Sweep sweep() {
+    return sweep;
+  }
+
+  boolean isSweeping(Name apex) {
+    return sweep != null && sweep.apex.equals(apex);
+  }
+
+  void setSweep(@Nullable Sweep next) {
+    if (next != null) {
+      store.put(PartialTable.SWEEPS.key(island).toBytes(), next.toBytes());
+    } else if (sweep != null) {
+      store.delete(PartialTable.SWEEPS.key(island).toBytes());
+    }
+    sweep = next;
+  }
+
+  /**
+   * Whether it has old watches still. They are not marked, and it is told nothing until they go.
+   */
+  boolean isLeaving() {
+    return leavingFrom != null;
+  }
+
+  public void leaveMore(Watches watches) {
+    if (leavingFrom != null) {
+      leaveFrom(watches.removeSome(island, leavingFrom));
+    }
+  }
+
+  private void leaveFrom(byte @Nullable [] key) {
+    leavingFrom = key;
+    if (key == null) {
+      store.delete(PartialTable.LEAVING.key(island).toBytes());
+    } else {
+      store.put(PartialTable.LEAVING.key(island).toBytes(), key);
+    }
+  }
+
+  boolean hasMarks() {
+    return marks.hasNext(swept());
+  }
+
+  /** Whether it has more changes to come than a message or two will carry. */
+  boolean hasBacklog() {
+    return sweep != null || marks.hasBacklog();
+  }
+
+  private @Nullable Name swept() {
+    return sweep == null ? null : sweep.apex;
+  }
+
+  /** The queue whose request is the next that can be served. */
+  TurnQueue requests() {
+    return sweep == null && heldUp.nextLevel() <= asked.nextLevel() ? heldUp : asked;
+  }
+
+  byte @Nullable [] takeMark(boolean zonesTurn) {
+    return marks.take(swept(), zonesTurn);
+  }
+
+  Map<Name, Served> zones() {
+    return Collections.unmodifiableMap(zones);
+  }
+
+  /** Changes the record of a zone, which starts if there is none, and makes a seal due. */
+  void change(Name apex, Consumer<Served> change) {
+    Served served = zones.computeIfAbsent(apex, _ -> new Served());
+    if (!served.due) {
+      served.due = true;
+      due.add(apex);
+    }
+    change.accept(served);
+    var _ = served.checked ? unchecked.remove(apex) : unchecked.add(apex);
+    store.put(key(apex), served.toBytes());
+  }
+
+  void makeDue(Name apex) {
+    if (!served(apex).due) {
+      change(apex, _ -> {});
+    }
+  }
+
+  Served served(Name apex) {
+    return requireNonNull(zones.get(apex));
+  }
+
+  /** Notes that the island was told all that there is to tell of the zone. */
+  void settle(Name apex) {
+    Served served = served(apex);
+    served.due = false;
+    due.remove(apex);
+    if (served.names == 0) {
+      zones.remove(apex);
+      unchecked.remove(apex);
+      store.delete(key(apex));
+    } else {
+      store.put(key(apex), served.toBytes());
+    }
+  }
+
+  void clear() {
+    if (!zones.isEmpty()) {
+      leaveFrom(Watches.ALL);
+    }
+    setSweep(null);
+    written.clear();
+    heldUp.clear();
+    unchecked.clear();
+    asked.clear();
+    marks.clear();
+    due.clear();
+    zones.clear();
+    store.deletePrefix(PartialTable.SERVED.key(island).toBytes());
+  }
+
+  private byte[] key(Name apex) {
+    return PartialTable.SERVED.key(island).raw(apex.wire()).toBytes();
+  }
+}

@@ -1,0 +1,80 @@
+package interisland.replication.partial.serve;
+
+import interisland.cluster.state.StateContext;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.PartialCommand;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, on a leader's state loop, when to write to one subscriber. Nothing here is replicated.
+ */
+final class ReplyPace {
+  /** The longest mission time between heartbeats. A tight staleness bound shortens it. */
+  private static final long HEARTBEAT_MS = 60_000;
+
+  private static final long BEATS_PER_BOUND = 4;
+
+  /** The least real time between messages that only move serials or carry a heartbeat. */
+  private static final long QUIET_NANOS = 250_000_000;
+
+  /** The size of a reply that cannot wait for the turn of the changes that go with it. */
+  private static final int SMALL_BYTES = 1000;
+
+  private final StateContext replica;
+  private final Transport transport;
+  private final LinkShare share;
+  private long nextHeartbeat;
+  private long wroteNanos;
+  private int dueAtLastWrite;
+
+  ReplyPace(StateContext replica, Transport transport, LinkShare share) {
+    this.replica = replica;
+    this.transport = transport;
+    this.share = share;
+    wroteNanos = replica.loop().nanos() - QUIET_NANOS;
+  }
+
+  PartialCommand.@Nullable AnswerInBulk nextInBulk(NameSubscriber subscriber) {
+    String island = subscriber.island;
+    boolean due = !subscriber.isLeaving() && subscriber.requests().hasNext(true);
+    long room = due ? transport.room(island, Transport.Channel.BULK) : 0;
+    return room <= 0
+        ? null
+        : new PartialCommand.AnswerInBulk(island, (int) Math.min(room, ReplyWriter.MAX_BYTES));
+  }
+
+  PartialCommand.@Nullable Answer next(NameSubscriber subscriber) {
+    long now = replica.clock().now();
+    boolean setBack = nextHeartbeat - now > HEARTBEAT_MS;
+    boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
+    int due = subscriber.due.size();
+    boolean asked = subscriber.requests().hasNext(false);
+    boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
+    boolean urgent =
+        asked || (due > 0 && due < dueAtLastWrite) || (rested && (heartbeat || due > 0));
+    if (subscriber.isLeaving() || !(urgent || subscriber.hasMarks())) {
+      return null;
+    }
+    long room = transport.room(subscriber.island, Transport.Channel.REPLY);
+    if (room > 0 && subscriber.hasMarks()) {
+      int shared = share.room(subscriber);
+      room = shared > 0 ? shared : asked || (rested && heartbeat) ? Math.min(room, SMALL_BYTES) : 0;
+    }
+    if (room <= 0) {
+      return null;
+    }
+    wroteNanos = replica.loop().nanos();
+    dueAtLastWrite = due;
+    if (heartbeat) {
+      long pause = HEARTBEAT_MS;
+      for (Served served : subscriber.zones().values()) {
+        if (served.wasSealed()) {
+          pause = Math.min(pause, served.staleAfterMs / BEATS_PER_BOUND);
+        }
+      }
+      nextHeartbeat = now + pause;
+    }
+    int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
+    return new PartialCommand.Answer(subscriber.island, maxBytes, heartbeat);
+  }
+}

@@ -1,0 +1,606 @@
+package interisland.replication.partial.serve;
+
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.serve.Watches.State;
+import interisland.replication.partial.serve.Watches.Subscription;
+import interisland.replication.partial.wire.Comparison;
+import interisland.replication.partial.wire.Comparison.Finding;
+import interisland.replication.partial.wire.LateReply;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Reply;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.ReplySection.Item;
+import interisland.replication.partial.wire.RequestCounts;
+import interisland.replication.partial.wire.Turn;
+import interisland.replication.partial.wire.TurnQueue;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * Writes one reply to one island, within one command. A zone is sealed only when none of its
+ * subscriptions is marked, so the verdicts sent so far are then exactly those of its head.
+ */
+public final class ReplyWriter {
+  /** How many names, and how many seals, one message looks at. */
+  static final int MAX_WORK = 400;
+
+  /** This much of a verdict costs as much as a name. */
+  private static final int BYTES_A_NAME = 2048;
+
+  private static final int RECORDS_A_NAME = 16;
+
+  static final int MAX_BYTES = 128 << 10;
+
+  /** A verdict past this, far more than any DNS message holds, is not served. */
+  private static final int MAX_VERDICT_BYTES = 512 << 10;
+
+  private static final int BULKY_BYTES = 32 << 10;
+  public static final int MAX_ALIAS_DEPTH = 16;
+  private static final int WORK_A_COMPARISON = 10;
+  private static final int SEAL_BYTES = 128;
+  private static final byte[] NOTHING = State.NOTHING;
+
+  /** Why a verdict is looked at. */
+  private enum Cause {
+    CHANGE,
+    /** It ends the asker's wait. */
+    ANSWER,
+    /** It was asked for, and another zone's verdict ends the wait. */
+    COMPANION
+  }
+
+  private final StateContext replica;
+  private final Transport transport;
+  private final Subscriptions subscriptions;
+  private final NameSubscriber subscriber;
+  private final NameResolver resolver;
+  private final Zones zones;
+  private final Homes finder;
+  private final Map<Name, List<Item>> items = new TreeMap<>();
+  private final Map<Name, List<Item>> late = new TreeMap<>();
+  private final List<Name> homeless = new ArrayList<>();
+  private final List<ReplySection> moving = new ArrayList<>();
+  private final List<Finding> findings = new ArrayList<>();
+  private int work;
+  private int bytes;
+
+  ReplyWriter(
+      StateContext replica,
+      Transport transport,
+      Subscriptions subscriptions,
+      NameSubscriber subscriber,
+      NameResolver resolver) {
+    this.transport = transport;
+    this.replica = replica;
+    this.subscriptions = subscriptions;
+    this.subscriber = subscriber;
+    this.resolver = resolver;
+    zones = replica.zones().snapshot();
+    finder = new Homes(replica.island(), zones, subscriptions);
+  }
+
+  /** Sends a reply of about this size at most, unless it would say nothing. */
+  public void write(int maxBytes, boolean heartbeat) {
+    // Changes leave a quarter of the message to requests, so a busy zone holds up no other.
+    for (int taken = 0; work < MAX_WORK * 3 / 4 && bytes <= maxBytes * 3 / 4; taken++) {
+      byte[] entry = subscriber.takeMark((subscriber.written.replies + taken) % 2 == 0);
+      if (entry == null) {
+        break;
+      }
+      work++;
+      Name apex = Name.fromWire(entry);
+      if (subscriber.isSweeping(apex)) {
+        subscriber.marks.addApart(entry);
+      } else {
+        revisit(subscription(apex, Name.fromWire(entry, apex.length())));
+      }
+    }
+    serve(false, maxBytes);
+    if (heartbeat) {
+      noteChangedInfo();
+    }
+    send(maxBytes, heartbeat);
+  }
+
+  /** Answers requests that others may overtake. */
+  public void writeInBulk(int maxBytes) {
+    serve(true, maxBytes);
+    send(maxBytes, false);
+  }
+
+  private void serve(boolean bulk, int maxBytes) {
+    // A huge verdict among the changes must not leave requests nothing.
+    boolean owesOne = true;
+    for (; owesOne || (work < MAX_WORK && bytes <= maxBytes); owesOne = false) {
+      TurnQueue requests = subscriber.requests();
+      if (!requests.hasNext(bulk)) {
+        break;
+      }
+      serve(requests.take());
+    }
+  }
+
+  private void send(int maxBytes, boolean heartbeat) {
+    List<ReplySection> sections = sections(maxBytes);
+    sections.addAll(moving);
+    boolean current = isCurrent();
+    RequestCounts written = subscriber.written;
+    written.late += late.isEmpty() ? 0 : 1;
+    if (!sections.isEmpty()
+        || !homeless.isEmpty()
+        || !findings.isEmpty()
+        || (heartbeat && (current || written.awaited != 0))) {
+      send(
+          new Reply(replica.epoch(), replica.time(), current, sections, homeless),
+          transport,
+          subscriber,
+          findings,
+          heartbeat);
+    }
+    if (!late.isEmpty()) {
+      List<ReplySection> parts = new ArrayList<>();
+      late.forEach((apex, news) -> parts.add(new ReplySection(apex, false, news, null)));
+      LateReply reply = new LateReply(written.late, written.replies, written.heard, parts);
+      transport.send(subscriber.island, Transport.Channel.BULK, reply.toBytes());
+      written.save();
+    }
+  }
+
+  /** Whether the reply's time may stand for every zone whose last seal left its age to replies. */
+  private boolean isCurrent() {
+    return Stream.concat(subscriber.due.stream(), subscriptions.unmarkedZones().stream())
+        .map(subscriber.zones()::get)
+        .allMatch(served -> served == null || served.confirmedAt != ZoneInfo.WITH_ORIGIN);
+  }
+
+  private void serve(NameRequest request) {
+    work++;
+    switch (request.kind()) {
+      case FORGET -> {
+        Subscription subscription = subscription(request.apex(), request.name());
+        State state = subscriptions.watches.get(subscription);
+        if (subscriber.isSweeping(request.apex())) {
+          subscriber.heldUp.add(request);
+        } else if (state != null && !(state.owed())) {
+          // An island that is owed an answer holds nothing to forget, and would never ask again.
+          end(subscription, state);
+        }
+      }
+      case RESEND -> {
+        if (subscriber.isSweeping(request.name())) {
+          subscriber.heldUp.add(request);
+        } else {
+          resend(request.name(), request.comparison());
+        }
+      }
+      case ASK -> subscribe(request.name(), true, request.turn(), 0);
+      case FOLLOW -> subscribe(request.name(), false, null, 0);
+    }
+  }
+
+  /** Has the zone sealed once more, and unless a comparison says otherwise, sent afresh. */
+  private void resend(Name apex, @Nullable Comparison comparison) {
+    if (comparison != null) {
+      Comparison.Result result =
+          comparison.isForgotten(apex, replica, subscriptions.ledger)
+              ? Comparison.Result.FORKED
+              : comparison.with(finder.own(zones.get(apex)), subscriptions.ledger);
+      findings.add(new Finding(apex, result));
+      work += WORK_A_COMPARISON;
+    }
+    if (!subscriber.zones().containsKey(apex)) {
+      serveZone(apex);
+    } else {
+      subscriber.change(
+          apex, served -> served.checked &= comparison != null && !comparison.afresh());
+    }
+  }
+
+  private void serveZone(Name apex) {
+    if (!subscriber.zones().containsKey(apex)) {
+      subscriber.change(apex, served -> served.checked = true);
+    }
+    subscriptions.watch(subscriber, apex);
+  }
+
+  /** The turn is null unless a host waits for the name. */
+  private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
+    List<Zone> homes = finder.of(name);
+    if (asked && homes.isEmpty() && subscriptions.lists.isMoving(name)) {
+      // This ends the request and not the wait, so the island asks again of whoever it then should.
+      moving.add(
+          new ReplySection(
+              name, false, List.of(new Item(name, null, true)), new ReplySection.Gone()));
+      bytes += name.length();
+    } else if (asked && homes.isEmpty()) {
+      refuse(name);
+    }
+    if (homes.stream().anyMatch(zone -> subscriber.isSweeping(zone.apex()))) {
+      NameRequest.Kind kind = asked ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
+      subscriber.heldUp.add(NameRequest.of(kind, name, turn == null ? Turn.LAST : turn));
+      return;
+    }
+    Zone sooner = asked ? shownSooner(homes) : null;
+    boolean late = asked && turn != null && mayBeLate(homes, name, turn);
+    for (Zone zone : homes) {
+      Subscription subscription = subscription(zone.apex(), name);
+      State state = subscriptions.watches.get(subscription);
+      if (state == null) {
+        serveZone(zone.apex());
+        subscriber.change(zone.apex(), served -> served.names++);
+      }
+      if (state == null || asked) {
+        // Below a delegation, it is the resolver's verdict that ends the wait.
+        boolean answers = asked && (zone.apex().isRoot() || !isResolved(homes.getFirst(), name));
+        Cause cause = zone.equals(sooner) ? Cause.COMPANION : answers ? Cause.ANSWER : Cause.CHANGE;
+        tell(subscription, zone, state, cause, late, turn, depth);
+      }
+    }
+  }
+
+  /** A root zone that is whole resolves nothing, though it is told of a delegated name too. */
+  private boolean isResolved(Zone zone, Name name) {
+    Zone root = finder.resolving(zone, name);
+    return root != null && !(root.whole());
+  }
+
+  /**
+   * Of an apex's two zones, the one that is sealed first, if that is known. Were its verdict to end
+   * the wait, the name would be asked for again while the other is on its way (P7).
+   */
+  private @Nullable Zone shownSooner(List<Zone> homes) {
+    if (homes.size() != 2 || !homes.stream().allMatch(Zone::whole)) {
+      return null;
+    }
+    return homes.stream()
+        .filter(zone -> !subscriber.zones().containsKey(zone.apex()) || isSettled(zone.apex()))
+        .min(Comparator.comparing(Zone::apex))
+        .orElse(null);
+  }
+
+  private void revisit(Subscription subscription) {
+    State state = subscriptions.watches.get(subscription);
+    if (state == null || !state.marked()) {
+      return;
+    }
+    List<Zone> homes = finder.of(subscription.name());
+    for (Zone zone : homes) {
+      if (zone.apex().equals(subscription.apex())) {
+        subscriber.change(zone.apex(), Served::looked);
+        State unmarked = new State(state.sent(), state.owed(), false, state.others());
+        tell(subscription, zone, unmarked, Cause.CHANGE, false, null, 0);
+        if (homes.size() > 1) {
+          // The name may just have become the apex of a new zone.
+          subscribe(subscription.name(), false, null, 0);
+        }
+        return;
+      }
+    }
+    end(subscription, state);
+    NameRequest.Kind kind = state.owed() ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
+    subscriber.asked.add(NameRequest.of(kind, subscription.name(), Turn.LAST));
+  }
+
+  /** Sends the name's verdict if it was asked for, or is not the one last sent. */
+  private void tell(
+      Subscription subscription,
+      Zone zone,
+      @Nullable State before,
+      Cause cause,
+      boolean mayBeLate,
+      @Nullable Turn turn,
+      int depth) {
+    boolean asked = cause == Cause.ANSWER;
+    Name name = subscription.name();
+    boolean owed = asked || (before != null && before.owed());
+    boolean marked = before != null && before.marked();
+    byte[] sent = before == null ? NOTHING : before.sent();
+    Verdict verdict = subscriptions.verdictToTell(zone, name);
+    if (verdict == null) {
+      State awaiting = new State(NOTHING, owed, marked, List.of());
+      replace(subscription, before, awaiting);
+      if (!subscriptions.isHeldBack(zone) && !resolver.wanted(zone.apex(), name, turn)) {
+        end(subscription, awaiting);
+        // An alias's target has no turn. The resolver may yet take it when a host asks for it.
+        if (owed) {
+          refuse(name);
+        }
+      } else if (sent.length > 0) {
+        add(zone.apex(), new Item(name, null, false), name.length());
+      }
+      return;
+    }
+    byte[] encoded = ReplySection.encode(zone.apex(), name, verdict);
+    work += work(verdict, encoded);
+    byte[] hash = ReplySection.hash(encoded);
+    boolean told = canTell(verdict, encoded);
+    List<Name> others = told ? Watches.dependencies(zone, name, verdict) : List.of();
+    State after = new State(hash, false, marked, others);
+    replace(subscription, before, after);
+    if (!told) {
+      end(subscription, after);
+      refuse(name);
+    } else if (!owed && cause == Cause.CHANGE && comesByFeed(zone, encoded)) {
+      end(subscription, after);
+    } else if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
+      Name target = target(name, verdict);
+      Item item = new Item(name, verdict, owed);
+      if (before == null && target == null && mayBeLate) {
+        // The seal of the version that it was read from goes first.
+        items.computeIfAbsent(zone.apex(), _ -> new ArrayList<>());
+        late.computeIfAbsent(zone.apex(), _ -> new ArrayList<>()).add(item);
+        bytes += encoded.length;
+        return;
+      }
+      add(zone.apex(), item, encoded.length);
+      // An alias's target goes along, which saves a round trip for each link of a chain.
+      if (target != null && depth < MAX_ALIAS_DEPTH && bytes < 2 * MAX_BYTES) {
+        work++;
+        subscribe(target, false, turn, depth + 1);
+      } else if (target != null && depth < MAX_ALIAS_DEPTH) {
+        subscriber.asked.add(NameRequest.of(NameRequest.Kind.FOLLOW, target, Turn.LAST));
+      }
+    }
+  }
+
+  /**
+   * Whether a change is too large to send to an island that gets it in a delta too, and would only
+   * answer by dropping the name. A small one is sent, as the island may have just unsubscribed.
+   */
+  private boolean comesByFeed(Zone zone, byte[] encoded) {
+    return encoded.length >= BULKY_BYTES
+        && subscriptions.lists.isHeldWhole(zone.apex(), subscriber.island);
+  }
+
+  /** Whether a name's first verdicts go where other replies can overtake them. */
+  private boolean mayBeLate(List<Zone> homes, Name name, Turn turn) {
+    // A request of format 1 has the last turn, and no time for a late reply to echo.
+    if (turn.equals(Turn.LAST) || !homes.stream().allMatch(this::takesLateVerdicts)) {
+      return false;
+    }
+    return (homes.size() == 1 && turn.level() >= Turn.BULK) || (isBulky(homes, name));
+  }
+
+  private boolean takesLateVerdicts(Zone zone) {
+    if (subscriptions.isCededBefore(subscriber, zone.apex())) {
+      return false;
+    }
+    Served served = subscriber.zones().get(zone.apex());
+    return served == null
+        ? !subscriptions.hasUnmarked(zone.apex())
+        : served.checked && isSettled(zone.apex());
+  }
+
+  /** Whether its verdicts would hold up the replies behind them, and can all go in one late one. */
+  private boolean isBulky(List<Zone> homes, Name name) {
+    if (homes.stream().mapToLong(zone -> zone.entryBytes(name)).sum() < BULKY_BYTES) {
+      return false;
+    }
+    long size = bytes;
+    for (Zone zone : homes) {
+      Verdict verdict = zone.whole() ? subscriptions.verdictToTell(zone, name) : null;
+      byte[] encoded = ReplySection.encode(zone.apex(), name, verdict);
+      size += encoded.length;
+      if (verdict == null
+          || !canTell(verdict, encoded)
+          || target(name, verdict) != null
+          || subscriptions.watches.get(subscription(zone.apex(), name)) != null) {
+        return false;
+      }
+    }
+    return size < Transport.MAX_MESSAGE_BYTES - BULKY_BYTES;
+  }
+
+  private boolean isSettled(Name apex) {
+    return subscriber.served(apex).marked == 0
+        && !subscriptions.hasUnmarked(apex)
+        && !subscriber.isSweeping(apex);
+  }
+
+  /** What a large verdict costs beyond a name's share, whether or not it is sent. */
+  static int work(@Nullable Verdict verdict, byte[] encoded) {
+    int records = verdict == null ? 0 : verdict.records().size() + verdict.glue().size();
+    return encoded.length / BYTES_A_NAME + records / RECORDS_A_NAME;
+  }
+
+  static boolean canTell(Verdict verdict, byte[] encoded) {
+    return encoded.length <= MAX_VERDICT_BYTES;
+  }
+
+  /** A new hash goes with an item, whose section stores the digest. */
+  private void replace(Subscription subscription, @Nullable State before, @Nullable State after) {
+    subscriptions.watches.replace(subscription, before, after);
+    subscriber
+        .served(subscription.apex())
+        .told(before == null ? NOTHING : before.sent(), after == null ? NOTHING : after.sent());
+  }
+
+  private void end(Subscription subscription, State state) {
+    replace(subscription, state, null);
+    subscriber.change(
+        subscription.apex(),
+        served -> {
+          served.names--;
+          served.marked -= state.marked() ? 1 : 0;
+        });
+    Name name = subscription.name();
+    add(subscription.apex(), new Item(name, null, false), name.length());
+  }
+
+  private void add(Name apex, Item item, int size) {
+    items.computeIfAbsent(apex, _ -> new ArrayList<>()).add(item);
+    subscriber.makeDue(apex);
+    bytes += size;
+  }
+
+  private void refuse(Name name) {
+    homeless.add(name);
+    bytes += name.length();
+  }
+
+  public static @Nullable Name target(Item item) {
+    return item.verdict() == null ? null : target(item.name(), item.verdict());
+  }
+
+  /** Where an alias leads, if the name is one. */
+  public static @Nullable Name target(Name name, Verdict verdict) {
+    for (Rr record : verdict.records()) {
+      if (verdict.kind() == Verdict.Kind.EXISTS && record.type() == Type.CNAME) {
+        return Name.fromWire(record.data());
+      }
+      if (verdict.kind() == Verdict.Kind.REDIRECTED && record.type() == Type.DNAME) {
+        ByteWriter target = new ByteWriter();
+        target.raw(name.wire(), 0, name.length() - record.owner().length()).raw(record.data());
+        return target.size() > Name.MAX_BYTES ? null : Name.fromWire(target.toBytes());
+      }
+    }
+    return null;
+  }
+
+  /** A zone's bound and confirmation time change without a commit. */
+  private void noteChangedInfo() {
+    subscriber
+        .zones()
+        .forEach(
+            (apex, served) -> {
+              Zone zone = zones.get(apex);
+              if (zone == null
+                  || zone.info().staleAfterMs() != served.staleAfterMs
+                  || zone.info().confirmedAt() != served.confirmedAt) {
+                subscriber.makeDue(apex);
+              }
+            });
+  }
+
+  private List<ReplySection> sections(int maxBytes) {
+    subscriber.due.stream()
+        .filter(this::isSettled)
+        .limit(Math.clamp((maxBytes - bytes) / SEAL_BYTES, 1, MAX_WORK))
+        .forEach(apex -> items.putIfAbsent(apex, List.of()));
+    List<ReplySection> sections = new ArrayList<>();
+    items.forEach(
+        (apex, news) -> {
+          Served served = subscriber.served(apex);
+          boolean ends = isSettled(apex);
+          if (ends && served.names == 0 && !served.checked) {
+            // The island may await a sweep, and none comes for a zone that is no longer served.
+            served.startAfresh();
+          }
+          boolean fresh = served.fresh;
+          ReplySection.End end = ends ? ending(apex, served) : null;
+          if (end != null || !news.isEmpty()) {
+            sections.add(new ReplySection(apex, fresh, news, end));
+            subscriber.change(apex, changed -> changed.fresh = false);
+          }
+          if (ends) {
+            subscriber.settle(apex);
+            if (served.names == 0) {
+              subscriptions.unwatch(subscriber, apex);
+            }
+          }
+        });
+    return sections;
+  }
+
+  /**
+   * Null for a zone that is held back, has moved away, or awaits its first verdict from a resolver.
+   */
+  private ReplySection.@Nullable End ending(Name apex, Served served) {
+    Zone zone = finder.own(zones.get(apex));
+    if (zone == null) {
+      return new ReplySection.Gone();
+    }
+    if (subscriptions.isCededBefore(subscriber, apex)) {
+      return null; // each heartbeat looks again, as the zone's bound has not been told
+    }
+    served.staleAfterMs = zone.info().staleAfterMs();
+    served.confirmedAt = zone.info().credibleAt(replica.time());
+    return zone.soa() == null || subscriptions.isHeldBack(zone)
+        ? null
+        : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0));
+  }
+
+  private Subscription subscription(Name apex, Name name) {
+    return new Subscription(subscriber.island, apex, name);
+  }
+
+  /** Sends a reply, in halves if it is too long for one message. No one item is. */
+  static void send(
+      Reply reply,
+      Transport transport,
+      NameSubscriber to,
+      List<Finding> findings,
+      boolean heartbeat) {
+    RequestCounts written = to.written;
+    // A heartbeat asks again, in case the awaited reply was discarded.
+    boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
+    Reply.Extras more = new Reply.Extras(written.previous, wantsReceipt, findings);
+    long next = written.replies + 1;
+    byte[] message =
+        new Reply(
+                reply.epoch(),
+                reply.time(),
+                reply.current(),
+                reply.sections(),
+                reply.homeless(),
+                next,
+                written.late,
+                more)
+            .toBytes();
+    if (message.length <= Transport.MAX_MESSAGE_BYTES) {
+      transport.send(to.island, Transport.Channel.REPLY, message);
+      if (wantsReceipt && written.awaited == 0) {
+        written.awaited = next;
+        written.awaitedSince = reply.time();
+      }
+      written.replies++;
+      written.previous = Reply.hash(message);
+      written.save();
+      return;
+    }
+    List<ReplySection> parts = reply.sections();
+    if (parts.size() == 1) {
+      ReplySection whole = parts.getFirst();
+      List<ReplySection.Item> items = whole.items();
+      int half = items.size() / 2;
+      parts =
+          List.of(
+              new ReplySection(whole.apex(), whole.fresh(), items.subList(0, half), null),
+              new ReplySection(
+                  whole.apex(), false, items.subList(half, items.size()), whole.end()));
+    }
+    int half = parts.size() / 2;
+    send(
+        new Reply(reply.epoch(), reply.time(), false, parts.subList(0, half), List.of()),
+        transport,
+        to,
+        findings,
+        false);
+    send(
+        new Reply(
+            reply.epoch(),
+            reply.time(),
+            reply.current(),
+            parts.subList(half, parts.size()),
+            reply.homeless()),
+        transport,
+        to,
+        List.of(),
+        heartbeat);
+  }
+}

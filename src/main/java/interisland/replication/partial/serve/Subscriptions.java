@@ -1,0 +1,394 @@
+package interisland.replication.partial.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.Endings;
+import interisland.replication.partial.serve.Watches.Range;
+import interisland.replication.partial.serve.Watches.State;
+import interisland.replication.partial.serve.Watches.Subscription;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.ZoneLists;
+import interisland.zone.Head;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * The origin's side: who holds which names, and which of those a change may have touched.
+ * Invariant: a subscription whose verdict differs from the one last sent is marked, or lies in a
+ * range that is still to be marked. The state loop owns it.
+ */
+public final class Subscriptions implements Ledger.Listener {
+  /** How many watches one commit or one command marks; the rest wait as ranges. */
+  private static final int MARKS_AT_ONCE = 500;
+
+  private static final int ZONES_AT_ONCE = 100;
+
+  /** After a commit of more names, every subscription to the zone is looked at, in slices. */
+  private static final int MANY_OWNERS = 10_000;
+
+  private static final byte[] UNMARKED = PartialTable.UNMARKED.key().toBytes();
+
+  /** A zone with subscriptions, as it was after its last change, and who has them. */
+  private static final class Watched {
+    final Set<String> islands = new TreeSet<>();
+    @Nullable Zone zone;
+  }
+
+  public final Watches watches;
+  final Ledger ledger;
+  private final StateContext replica;
+  private final Store store;
+  private final Endings endings;
+  final ZoneLists lists;
+
+  private final Supplier<NameResolver> resolver;
+
+  private final NavigableMap<String, NameSubscriber> subscribers = new TreeMap<>();
+  private final Map<Name, Watched> watched = new HashMap<>();
+  private int marksLeft;
+
+  /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
+  private final Set<Name> unmarkedZones = new TreeSet<>();
+
+  public Subscriptions(
+      StateContext replica, Ledger ledger, ZoneLists lists, Supplier<NameResolver> resolver) {
+    this.resolver = resolver;
+    this.ledger = ledger;
+    this.lists = lists;
+    this.replica = replica;
+    store = replica.store();
+    endings = new Endings(replica, ledger);
+    watches = new Watches(store);
+  }
+
+  public void reload() {
+    subscribers.clear();
+    watched.clear();
+    unmarkedZones.clear();
+    for (byte[] key = firstUnmarked(UNMARKED); key != null; ) {
+      Name apex = Name.fromWire(key, UNMARKED.length);
+      unmarkedZones.add(apex);
+      key = firstUnmarked(Store.after(unmarked(apex).toBytes()));
+    }
+    Page.walk(
+        store,
+        PartialTable.SUBSCRIBERS.key().toBytes(),
+        row -> {
+          NameSubscriber subscriber =
+              new NameSubscriber(store, PartialTable.read(row.key()).text());
+          subscribers.put(subscriber.island, subscriber);
+          subscriber.zones().keySet().forEach(apex -> watch(subscriber, apex));
+        });
+  }
+
+  public Collection<NameSubscriber> subscribers() {
+    return subscribers.values();
+  }
+
+  @Nullable NameSubscriber find(String island) {
+    return subscribers.get(island);
+  }
+
+  /** Adds the island if it is new, so this is only for commands. */
+  public NameSubscriber subscriber(String island) {
+    return subscribers.computeIfAbsent(
+        island,
+        _ -> {
+          store.put(PartialTable.SUBSCRIBERS.key(island).toBytes(), new byte[0]);
+          return new NameSubscriber(store, island);
+        });
+  }
+
+  /** Starts to follow a zone's changes for an island. */
+  void watch(NameSubscriber subscriber, Name apex) {
+    Watched entry = watched.computeIfAbsent(apex, _ -> new Watched());
+    if (entry.islands.add(subscriber.island)) {
+      entry.zone = replica.zones().snapshot().get(apex);
+    }
+  }
+
+  void unwatch(NameSubscriber subscriber, Name apex) {
+    Watched entry = requireNonNull(watched.get(apex));
+    entry.islands.remove(subscriber.island);
+    if (entry.islands.isEmpty()) {
+      watched.remove(apex);
+    }
+  }
+
+  /** Ends all of an island's subscriptions, without telling it. */
+  public void forget(String island) {
+    NameSubscriber subscriber = subscribers.get(island);
+    if (subscriber != null) {
+      subscriber.zones().keySet().forEach(apex -> unwatch(subscriber, apex));
+      subscriber.clear();
+    }
+  }
+
+  @Override
+  public void committed(Name apex, Head head, Ledger.Owners owners) {
+    Watched entry = watched.get(apex);
+    if (entry == null) {
+      return;
+    }
+    Zone before = requireNonNull(entry.zone);
+    Zone after = requireNonNull(moved(apex, entry));
+    Set<Name> changed = owners.upTo(MANY_OWNERS + 1);
+    if (changed.size() > MANY_OWNERS) {
+      mark(Watches.within(apex, apex));
+      return;
+    }
+    // Sorted, since the order of marking reaches the link, and a set's order may differ by node.
+    for (Name owner : new TreeSet<>(changed)) {
+      if (!before.at(owner).equals(after.at(owner))) {
+        mark(reach(before, after, owner));
+      }
+    }
+  }
+
+  /** Notes that these verdicts of an own partial zone changed, and no others. */
+  public void changed(Name apex, List<Name> names) {
+    Watched entry = watched.get(apex);
+    if (entry != null) {
+      moved(apex, entry);
+      names.forEach(name -> mark(Watches.at(apex, name)));
+    }
+  }
+
+  @Override
+  public void replaced(Name apex) {
+    replaced(apex, !watched.isEmpty() && lists.isHidden(apex));
+  }
+
+  /** A hidden zone also changes what may be told of a resolver's zone above it. */
+  private void replaced(Name apex, boolean hiding) {
+    if (watched.isEmpty()) {
+      return;
+    }
+    marksLeft = MARKS_AT_ONCE;
+    Watched entry = watched.get(apex);
+    if (entry != null) {
+      moved(apex, entry);
+      mark(Watches.within(apex, apex));
+    }
+    // A new zone takes its names from the zone above it.
+    for (Name above = apex; !above.isRoot(); ) {
+      above = above.parent();
+      if (watched.containsKey(above)) {
+        if (hiding) {
+          resolver.get().advance(above);
+        }
+        mark(Watches.within(above, apex));
+      }
+    }
+  }
+
+  /** Has every subscription to an own zone looked at again. */
+  public void retell(Name apex) {
+    if (watched.containsKey(apex)) {
+      marksLeft = 0;
+      mark(Watches.within(apex, apex));
+    }
+  }
+
+  /**
+   * What other islands may be told of a name in an own zone. A site's resolver can usually see the
+   * hidden zones, so what it says of their names is never told.
+   */
+  @Nullable Verdict verdictToTell(Zone zone, Name name) {
+    if (isHeldBack(zone) || (!zone.whole() && lists.isHidingInDoubt(zone.apex(), name))) {
+      return null;
+    }
+    Zone nearest = zone.whole() ? null : replica.zones().snapshot().enclosing(name);
+    return nearest != null && (isHidden(nearest) || isInAbsentHiddenZone(name, nearest))
+        ? resolver.get().denial(zone.apex(), name)
+        : zone.verdict(name);
+  }
+
+  /** A hidden zone stays hidden once it is removed, and before it has come. */
+  private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
+    for (Name apex = name; apex.length() > nearest.apex().length(); apex = apex.parent()) {
+      if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || endings.wasRemoved(apex))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether requests for its names must wait, after a restore, a new founding or a move. */
+  boolean isHeldBack(Zone zone) {
+    return SerialGuard.isHeldBack(replica.island(), zone) || lists.isHidingInDoubt(zone.apex());
+  }
+
+  /**
+   * Whether the zone has moved away, and the island has had no seal of it in its present life. That
+   * island may have shown the new origin's zone before a restore, so it gets none now (P2).
+   */
+  boolean isCededBefore(NameSubscriber subscriber, Name apex) {
+    Served served = subscriber.zones().get(apex);
+    return lists.isCeded(apex) && (served == null || !served.wasSealed());
+  }
+
+  /** Answers the requests that waited, if this is an own zone that is shown again. */
+  public void released(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone != null && isOffered(zone)) {
+      replaced(apex, false);
+    }
+  }
+
+  private boolean isHidden(Zone zone) {
+    return zone.info().origin().equals(replica.island()) && lists.isHidden(zone.apex());
+  }
+
+  /** Whether it is our own zone, and other islands may know of it. */
+  boolean isOffered(Zone zone) {
+    return zone.info().origin().equals(replica.island()) && !lists.isHidden(zone.apex());
+  }
+
+  public void hidingChanged(Name apex) {
+    subscribers.values().stream()
+        .filter(subscriber -> subscriber.isSweeping(apex))
+        .forEach(subscriber -> subscriber.setSweep(null));
+    replaced(apex, true);
+  }
+
+  private @Nullable Zone moved(Name apex, Watched entry) {
+    marksLeft = MARKS_AT_ONCE;
+    entry.zone = replica.zones().snapshot().get(apex);
+    entry.islands.forEach(island -> subscriber(island).makeDue(apex));
+    return entry.zone;
+  }
+
+  /** The watches whose verdicts may differ because this owner's records do. */
+  private Range reach(Zone before, Zone after, Name owner) {
+    Name apex = after.apex();
+    Name top = owner;
+    boolean subtree = coversSubtree(before, owner) || coversSubtree(after, owner);
+    // A name that appears or vanishes moves the closest encloser of everything below it.
+    for (Name name = owner;
+        !name.equals(apex) && before.exists(name) != after.exists(name);
+        name = name.parent()) {
+      top = name;
+      subtree = true;
+    }
+    // Before format 3, the names that a wildcard answers for do not watch it.
+    return subtree ? Watches.within(apex, top) : Watches.at(apex, top);
+  }
+
+  private static boolean coversSubtree(Zone zone, Name owner) {
+    for (Rr record : zone.at(owner)) {
+      if (record.type() == Type.DNAME || (record.type() == Type.NS && !owner.equals(zone.apex()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void mark(Range range) {
+    Page page = Page.read(store, range.from(), range.to(), marksLeft);
+    marksLeft -= page.rows().size();
+    page.rows().forEach(row -> mark(Watches.subscription(row)));
+    byte[] rest = page.next();
+    if (rest != null) {
+      // Ranges with one end merge, so a change that repeats does not pile up.
+      Name apex = Name.fromWire(rest, PartialTable.read(rest).position());
+      byte[] key = unmarked(apex).raw(range.to()).toBytes();
+      unmarkedZones.add(apex);
+      byte[] earlier = store.get(key);
+      if (earlier == null || Arrays.compareUnsigned(rest, earlier) < 0) {
+        store.put(key, rest);
+      }
+    }
+  }
+
+  void mark(Subscription subscription) {
+    NameSubscriber subscriber = subscriber(subscription.island());
+    if (subscriber.isLeaving()) {
+      return;
+    }
+    State state = requireNonNull(watches.get(subscription));
+    if (!state.marked()) {
+      watches.replace(
+          subscription, state, new State(state.sent(), state.owed(), true, state.others()));
+      Name apex = subscription.apex();
+      byte[] entry = new ByteWriter().raw(apex.wire()).raw(subscription.name().wire()).toBytes();
+      if (subscriber.served(apex).marked >= Marks.FEW) {
+        subscriber.marks.addApart(entry);
+      } else {
+        subscriber.marks.add(entry);
+      }
+      subscriber.change(subscription.apex(), served -> served.marked++);
+    }
+  }
+
+  /** Marks some more of the ranges that were too long for their commits. */
+  public void markMore() {
+    // Each zone has its share, since a busy one's ranges never end.
+    List<Name> zones = unmarkedZones.stream().limit(ZONES_AT_ONCE).toList();
+    zones.forEach(apex -> markMore(unmarked(apex).toBytes(), MARKS_AT_ONCE / zones.size()));
+  }
+
+  private void markMore(byte[] prefix, int count) {
+    marksLeft = count;
+    Set<Name> looked = new TreeSet<>();
+    for (Page.Row row : Page.read(store, prefix, Store.after(prefix), count).rows()) {
+      if (marksLeft == 0) {
+        break;
+      }
+      byte[] key = row.key();
+      int end = UNMARKED.length + Name.lengthAt(key, UNMARKED.length);
+      looked.add(Name.fromWire(key, UNMARKED.length));
+      store.delete(key);
+      mark(new Range(row.value(), Arrays.copyOfRange(key, end, key.length)));
+    }
+    looked.stream()
+        .filter(apex -> !hasRows(unmarked(apex).toBytes()))
+        .forEach(unmarkedZones::remove);
+  }
+
+  private byte @Nullable [] firstUnmarked(byte[] from) {
+    return Page.read(store, from, Store.after(UNMARKED), 0).next();
+  }
+
+  /** Whether any island holds or awaits this name. */
+  public boolean isWatched(Name apex, Name name) {
+    return hasRows(Watches.at(apex, name).from());
+  }
+
+  /** The zones that have ranges still to be marked. */
+  public Set<Name> unmarkedZones() {
+    return unmarkedZones;
+  }
+
+  boolean hasUnmarked(Name apex) {
+    return unmarkedZones.contains(apex);
+  }
+
+  private boolean hasRows(byte[] prefix) {
+    return Page.read(store, prefix, Store.after(prefix), 0).next() != null;
+  }
+
+  private static ByteWriter unmarked(Name apex) {
+    return PartialTable.UNMARKED.key().raw(apex.wire());
+  }
+}

@@ -1,0 +1,218 @@
+package interisland.replication.partial.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.serve.Watches.State;
+import interisland.replication.partial.serve.Watches.Subscription;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.Reply;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.ReplySection.Item;
+import interisland.replication.partial.wire.Turn;
+import interisland.replication.partial.wire.TurnQueue;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over all of an island's names in a zone, which brings them to one version and seals it,
+ * however fast the zone changes meanwhile. Nothing else is told of that zone until it ends. The
+ * version is kept in memory alone, so the leader puts its verdicts into the commands, and one that
+ * has lost it starts again. The state loop owns it.
+ */
+final class Sweep {
+  private static final int ROWS_AT_ONCE = 2000;
+
+  final Name apex;
+
+  /** Whether every name is sent, into an emptied replica, and not only those that differ. */
+  final boolean afresh;
+
+  /** The log position that began it. */
+  private final long id;
+
+  private final long beganAt;
+  private @Nullable Zone version;
+
+  /** The next key of the watches, or their end and then the {@link Latecomers}. */
+  private byte[] from;
+
+  private Sweep(Name apex, boolean afresh, long id, long beganAt, byte[] from) {
+    this.apex = apex;
+    this.afresh = afresh;
+    this.id = id;
+    this.beganAt = beganAt;
+    this.from = from;
+  }
+
+  static void begin(
+      StateContext replica,
+      Subscriptions subscriptions,
+      NameSubscriber subscriber,
+      Name apex,
+      boolean readsDigests) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    Sweep earlier = subscriber.sweep();
+    Served served = subscriber.zones().get(apex);
+    boolean again = earlier != null && earlier.afresh && earlier.apex.equals(apex);
+    if (earlier != null && !earlier.apex.equals(apex)) {
+      return;
+    }
+    subscriber.setSweep(null);
+    if (served == null || !canSeal(subscriptions, zone)) {
+      return;
+    }
+    boolean afresh = again || (readsDigests && !served.checked);
+    subscriber.change(apex, afresh ? Served::startAfresh : _ -> {});
+    byte[] start = Watches.within(apex, apex).from();
+    Sweep sweep = new Sweep(apex, afresh, replica.position(), replica.time(), start);
+    sweep.version = zone;
+    subscriber.setSweep(sweep);
+  }
+
+  static boolean canSeal(Subscriptions subscriptions, @Nullable Zone zone) {
+    return zone != null
+        && zone.soa() != null
+        && subscriptions.isOffered(zone)
+        && !subscriptions.isHeldBack(zone);
+  }
+
+  static Sweep read(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    return new Sweep(Name.fromWire(in.sized()), in.u8() != 0, in.varint(), in.varint(), in.sized());
+  }
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().sized(apex.wire()).u8(afresh ? 1 : 0);
+    return out.varint(id).varint(beganAt).sized(from).toBytes();
+  }
+
+  /** The leader's next command. It changes nothing. */
+  PartialCommand next(
+      StateContext replica, Subscriptions subscriptions, String island, int maxBytes) {
+    if (version == null) {
+      return new PartialCommand.BeginSweep(island, apex);
+    }
+    byte[] end = Watches.within(apex, apex).to();
+    boolean pastWatches = Arrays.compareUnsigned(from, end) >= 0;
+    Page page =
+        pastWatches
+            ? new Page(List.of(), null)
+            : Page.read(replica.store(), from, end, ROWS_AT_ONCE);
+    List<Item> items = new ArrayList<>();
+    byte[] next = page.next();
+    long bytes = 0;
+    long work = 0;
+    for (Page.Row row : page.rows()) {
+      if (bytes > maxBytes || work > ReplyWriter.MAX_WORK) {
+        next = row.key();
+        break;
+      }
+      Subscription subscription = Watches.subscription(row);
+      if (row.value().length > 0 && subscription.island().equals(island)) {
+        Name name = subscription.name();
+        Verdict verdict = subscriptions.verdictToTell(version, name);
+        byte[] encoded = ReplySection.encode(apex, name, verdict);
+        work += ReplyWriter.work(verdict, encoded);
+        boolean told = verdict != null && ReplyWriter.canTell(verdict, encoded);
+        byte[] hash = told ? ReplySection.hash(encoded) : State.NOTHING;
+        if (afresh
+            || !Arrays.equals(
+                hash, requireNonNull(subscriptions.watches.get(subscription)).sent())) {
+          items.add(new Item(name, told ? verdict : null, false));
+          bytes += told ? encoded.length : name.length();
+        }
+      }
+    }
+    if (next == null) {
+      NameSubscriber subscriber = requireNonNull(subscriptions.find(island));
+      Latecomers latecomers =
+          pastWatches
+              ? Latecomers.read(Arrays.copyOfRange(from, end.length, from.length))
+              : new Latecomers(0, subscriber.served(apex).names);
+      Latecomers rest = latecomers.addSome(items, replica, subscriptions, subscriber, version);
+      next = rest == null ? null : rest.write(new ByteWriter().raw(end)).toBytes();
+    }
+    ByteWriter section = new ByteWriter();
+    new ReplySection(apex, false, items, next == null ? seal(replica, version) : null)
+        .write(section);
+    return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
+  }
+
+  /** The version is as old as the sweep, and no heartbeat vouches for it. */
+  private ReplySection.Seal seal(StateContext replica, Zone zone) {
+    long confirmedAt = zone.info().credibleAt(beganAt);
+    return ReplySection.Seal.of(
+        zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false);
+  }
+
+  void apply(
+      PartialCommand.SweepOn step,
+      StateContext replica,
+      Transport transport,
+      Subscriptions subscriptions,
+      NameSubscriber subscriber) {
+    if (step.id() != id || !Arrays.equals(step.from(), from)) {
+      return;
+    }
+    ReplySection section = ReplySection.read(new ByteReader(step.section()));
+    Served served = subscriber.served(apex);
+    Set<Name> targets = new LinkedHashSet<>();
+    for (Item item : section.items()) {
+      Subscription subscription = new Subscription(subscriber.island, apex, item.name());
+      State state = subscriptions.watches.get(subscription);
+      if (state == null) {
+        served.names++;
+        state = new State(State.NOTHING, false, false, List.of());
+      }
+      byte[] hash =
+          item.verdict() == null
+              ? State.NOTHING
+              : ReplySection.hash(ReplySection.encode(apex, item.name(), item.verdict()));
+      served.told(afresh ? State.NOTHING : state.sent(), hash);
+      if (!Arrays.equals(hash, state.sent())) {
+        State after = new State(hash, state.owed(), state.marked(), state.others());
+        subscriptions.watches.replace(subscription, state, after);
+        subscriptions.mark(subscription);
+        Name target = ReplyWriter.target(item);
+        if (target != null) {
+          targets.add(target);
+        }
+      }
+    }
+    // No later look finds these aliases changed, so their targets are asked for here.
+    for (Name target : targets) {
+      TurnQueue queue = target.isWithin(apex) ? subscriber.heldUp : subscriber.asked;
+      queue.add(NameRequest.of(NameRequest.Kind.FOLLOW, target, Turn.LAST));
+    }
+    ReplySection.Seal seal =
+        section.end() instanceof ReplySection.Seal end ? served.seal(end) : null;
+    if (seal != null || !section.items().isEmpty()) {
+      ReplySection told = new ReplySection(apex, served.fresh, section.items(), seal);
+      served.fresh = false;
+      ReplyWriter.send(
+          new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of()),
+          transport,
+          subscriber,
+          List.of(),
+          false);
+    }
+    subscriber.change(apex, _ -> {});
+    byte[] next = step.next();
+    from = next == null ? from : next;
+    subscriber.setSweep(next == null ? null : this);
+  }
+}

@@ -1,0 +1,154 @@
+package interisland.replication.partial.serve;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
+import interisland.base.store.Page.Row;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * An origin's subscriptions, indexed by the names that they depend on. A row's key is the apex, the
+ * watched name's tree key, a zero, the island and the subscribed name, so one range covers a
+ * subtree for every island. A subscription watches its own name, in a row that holds its state, and
+ * its {@link #dependencies}, in empty rows. The state loop owns it.
+ */
+final class Watches {
+  /** A name that an island holds, or awaits, in one zone. */
+  record Subscription(String island, Name apex, Name name) {}
+
+  /**
+   * What is known of a subscription.
+   *
+   * @param sent a hash of the verdict that was last sent; empty if the island holds none
+   * @param owed a request awaits a verdict that is not yet known
+   * @param marked it is in its island's queue, as its verdict may have changed
+   * @param others the other names that it watches
+   */
+  record State(byte[] sent, boolean owed, boolean marked, List<Name> others) {
+    static final byte[] NOTHING = new byte[0];
+  }
+
+  /** Keys from the first up to, and not including, the second. */
+  record Range(byte[] from, byte[] to) {}
+
+  static final byte[] ALL = PartialTable.WATCHES.key().toBytes();
+  private static final int ROWS_AT_ONCE = 2000;
+
+  private final Store store;
+
+  Watches(Store store) {
+    this.store = store;
+  }
+
+  static Range at(Name apex, Name name) {
+    return under(prefix(apex, name).u8(0).toBytes());
+  }
+
+  static Range within(Name apex, Name name) {
+    return under(prefix(apex, name).toBytes());
+  }
+
+  /**
+   * The other names whose records decide a verdict, but for those above the name: the servers of
+   * its delegation, or the wildcard that answers for it or would if it existed.
+   */
+  static List<Name> dependencies(Zone zone, Name name, Verdict verdict) {
+    Stream<Name> names =
+        switch (verdict.kind()) {
+          case DELEGATED ->
+              verdict.records().stream()
+                  .filter(record -> record.type() == Type.NS)
+                  .map(record -> Name.fromWire(record.data()));
+          case EXISTS, ABSENT ->
+              zone.whole() && !zone.exists(name)
+                  ? Stream.of(wildcardFor(zone, name))
+                  : Stream.empty();
+          case REDIRECTED -> Stream.empty();
+        };
+    return names.filter(other -> other.isWithin(zone.apex()) && !other.equals(name)).toList();
+  }
+
+  private static Name wildcardFor(Zone zone, Name absent) {
+    Name encloser = absent.parent();
+    while (!zone.exists(encloser)) {
+      encloser = encloser.parent();
+    }
+    return Name.fromWire(new ByteWriter().u8(1).u8('*').raw(encloser.wire()).toBytes());
+  }
+
+  static Subscription subscription(Row row) {
+    byte[] key = row.key();
+    ByteReader in = PartialTable.read(key);
+    Name apex = Name.fromWire(key, in.position());
+    in.skip(apex.length());
+    // A tree key and its zero have the shape of a name.
+    in.skip(Name.lengthAt(key, in.position()));
+    String island = in.text();
+    return new Subscription(island, apex, Name.fromWire(key, in.position()));
+  }
+
+  @Nullable State get(Subscription subscription) {
+    byte[] value = store.get(key(subscription, subscription.name));
+    if (value == null) {
+      return null;
+    }
+    ByteReader in = new ByteReader(value);
+    return new State(
+        in.sized(),
+        in.u8() != 0,
+        in.u8() != 0,
+        ReplySection.readList(in, () -> Name.fromWire(in.sized())));
+  }
+
+  /** Moves a subscription from one state to another, where null is none. */
+  void replace(Subscription subscription, @Nullable State before, @Nullable State after) {
+    List<Name> was = before == null ? List.of() : before.others;
+    List<Name> now = after == null ? List.of() : after.others;
+    if (!was.equals(now)) {
+      was.forEach(other -> store.delete(key(subscription, other)));
+      now.forEach(other -> store.put(key(subscription, other), new byte[0]));
+    }
+    byte[] key = key(subscription, subscription.name);
+    if (after == null) {
+      store.delete(key);
+      return;
+    }
+    ByteWriter out = new ByteWriter().sized(after.sent);
+    out.u8(after.owed ? 1 : 0).u8(after.marked ? 1 : 0).varint(now.size());
+    now.forEach(other -> out.sized(other.wire()));
+    store.put(key, out.toBytes());
+  }
+
+  /** Removes an island's watches among some rows from a key on. Returns where to go on, or null. */
+  byte @Nullable [] removeSome(String island, byte[] from) {
+    Page page = Page.read(store, from, Store.after(ALL), ROWS_AT_ONCE);
+    for (Row row : page.rows()) {
+      if (subscription(row).island.equals(island)) {
+        store.delete(row.key());
+      }
+    }
+    return page.next();
+  }
+
+  private static byte[] key(Subscription subscription, Name watched) {
+    ByteWriter key = prefix(subscription.apex, watched).u8(0);
+    return key.text(subscription.island).raw(subscription.name.wire()).toBytes();
+  }
+
+  private static ByteWriter prefix(Name apex, Name name) {
+    return PartialTable.WATCHES.key().raw(apex.wire()).raw(name.treeKey());
+  }
+
+  private static Range under(byte[] prefix) {
+    return new Range(prefix, Store.after(prefix));
+  }
+}

@@ -1,0 +1,68 @@
+package interisland.replication.partial.wire;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The upkeep of partial replicas. Each does a bounded part of whatever is due when it is applied.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface PartialCommand extends Command<Boolean> {
+  /** Writes queued requests to an origin. */
+  record Ask(String origin, int maxBytes) implements PartialCommand {}
+
+  /**
+   * Takes in replies that had to wait: for their turn, an adoption, or a whole replica to catch up.
+   */
+  record Release(String origin) implements PartialCommand {}
+
+  /** Notes which held names a node saw used, and lets go of idle ones. */
+  record Review(List<HeldName> used, List<HeldName> idle) implements PartialCommand {}
+
+  /** Writes one reply to a subscriber. */
+  record Answer(String island, int maxBytes, boolean heartbeat) implements PartialCommand {}
+
+  /** Marks more of the subscriptions that a far-reaching change touched. */
+  record Mark() implements PartialCommand {}
+
+  /** As {@link Ask}, for the requests that others may overtake. */
+  record AskInBulk(String origin, int maxBytes) implements PartialCommand {}
+
+  /** As {@link Answer}, for the requests that others may overtake. */
+  record AnswerInBulk(String island, int maxBytes) implements PartialCommand {}
+
+  /** Queues more of the names that must be asked for again. */
+  record AskAgain(String origin) implements PartialCommand {}
+
+  /** Lets go of held names, on an operator's order. */
+  record Drop(List<HeldName> names) implements PartialCommand {}
+
+  /** See {@link interisland.zone.lookup.Overrides#set}. */
+  record SetOverride(Name name, List<Rr> records) implements PartialCommand {}
+
+  /** Starts to follow an origin's zone list. */
+  record Follow(String origin) implements PartialCommand {}
+
+  /** Begins a sweep of the zone as it is now, or begins it again. */
+  record BeginSweep(String island, Name apex) implements PartialCommand {}
+
+  /** Sends what the leader found in the watches from one key up to the next, or to the end. */
+  record SweepOn(String island, long id, byte[] from, byte[] section, byte @Nullable [] next)
+      implements PartialCommand {}
+
+  /** Removes more of the watches of an island that has forgotten them. */
+  record Purge(String island) implements PartialCommand {}
+
+  /**
+   * Rebuilds more of the drafts that the next parked reply needs, on each node that has lost them.
+   * It changes no replicated state.
+   */
+  record Prepare(String origin) implements PartialCommand {}
+
+  /** A name in a partial replica. */
+  record HeldName(Name apex, Name name) {}
+}

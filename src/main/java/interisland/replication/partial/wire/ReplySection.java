@@ -1,0 +1,284 @@
+package interisland.replication.partial.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.codec.Sha256;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Head;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Type;
+
+/**
+ * What one reply says about one zone. Its items take effect, with those of the unsealed sections
+ * before it, only at an end. Names are written relative to the apex, so a section cannot speak of
+ * anything outside its zone.
+ *
+ * @param fresh the origin knows of no names held before this section, so any that are held must go
+ * @param end null while more is to come before the held names are all at one serial
+ */
+public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable End end) {
+  private static final int FRESH = 1;
+  private static final int SEALED = 2;
+  private static final int GONE = 4;
+  private static final int LAST = 8;
+  private static final int CHECKED = 16;
+  private static final int CHAINED = 32;
+  private static final int ASKED = 0x80;
+  private static final int HASH_BYTES = 16;
+
+  /**
+   * One name's news.
+   *
+   * @param verdict null to drop the name
+   * @param asked whether this answers a request
+   */
+  public record Item(Name name, @Nullable Verdict verdict, boolean asked) {}
+
+  /** How a run of sections ends. */
+  public sealed interface End {}
+
+  /**
+   * Every subscribed name of the zone is now as it is at this version.
+   *
+   * @param confirmedAt as in the origin's own {@link ZoneInfo}
+   * @param last no name is subscribed any more, so the origin stops telling of this zone
+   * @param digest of the names that the replica must now hold; null in format 1
+   * @param check the {@link #check} of this version; 0 before format 3
+   */
+  public record Seal(
+      Rr soa,
+      long epoch,
+      long sequence,
+      long staleAfterMs,
+      long confirmedAt,
+      boolean last,
+      @Nullable Long digest,
+      long check)
+      implements End {
+    /** The seal of an own zone as it is, for an island that reads this format. */
+    public static Seal of(Zone zone, long confirmedAt, boolean last) {
+      Head head = zone.head();
+      return new Seal(
+          requireNonNull(zone.soa()),
+          head.epoch(),
+          head.sequence(),
+          zone.info().staleAfterMs(),
+          confirmedAt,
+          last,
+          null,
+          ReplySection.check(head));
+    }
+
+    public Head head() {
+      byte[] chain = check == 0 ? new byte[0] : new ByteWriter().u64(check).toBytes();
+      return new Head(epoch, sequence, chain, new byte[0]);
+    }
+
+    public Seal withDigest(@Nullable Long sum) {
+      return new Seal(soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum, check);
+    }
+
+    public boolean isBehind(Head head) {
+      return epoch == head.epoch() ? sequence < head.sequence() : epoch < head.epoch();
+    }
+  }
+
+  /** The origin no longer has the zone. */
+  public record Gone() implements End {}
+
+  public static ReplySection read(ByteReader in) {
+    Name apex = Name.fromWire(in.sized());
+    int flags = in.u8();
+    List<Item> items = readList(in, () -> readItem(in, apex));
+    End end = (flags & GONE) != 0 ? new Gone() : null;
+    if ((flags & SEALED) != 0) {
+      Rr soa = readRecord(in, apex, apex);
+      if (soa.type() != Type.SOA || !soa.owner().equals(apex)) {
+        throw new MalformedException("a reply seals " + apex + " without its SOA");
+      }
+      end =
+          new Seal(
+              soa,
+              in.varint(),
+              in.varint(),
+              in.varint(),
+              in.u64(),
+              (flags & LAST) != 0,
+              (flags & CHECKED) != 0 ? in.u64() : null,
+              (flags & CHAINED) != 0 ? in.u64() : 0);
+    }
+    return new ReplySection(apex, (flags & FRESH) != 0, items, end);
+  }
+
+  public void write(ByteWriter out) {
+    int ending =
+        switch (end) {
+          case null -> 0;
+          case Gone _ -> GONE;
+          case Seal seal ->
+              SEALED
+                  | (seal.last ? LAST : 0)
+                  | (seal.digest != null ? CHECKED : 0)
+                  | (seal.check != 0 ? CHAINED : 0);
+        };
+    out.sized(apex.wire()).u8(ending | (fresh ? FRESH : 0)).varint(items.size());
+    items.forEach(item -> writeItem(out, apex, item));
+    if (end instanceof Seal seal) {
+      writeRecord(out, apex, apex, seal.soa);
+      out.varint(seal.epoch).varint(seal.sequence).varint(seal.staleAfterMs).u64(seal.confirmedAt);
+      if (seal.digest != null) {
+        out.u64(seal.digest);
+      }
+      if (seal.check != 0) {
+        out.u64(seal.check);
+      }
+    }
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    write(out);
+    return out.toBytes();
+  }
+
+  public static Head head(long epoch, long sequence) {
+    return new Head(epoch, sequence, new byte[0], new byte[0]);
+  }
+
+  /** The start of a head's hash chain, which is all that a partial replica keeps, or 0. */
+  public static long check(Head head) {
+    return digest(head.chain());
+  }
+
+  /** A name's item as it is hashed. */
+  public static byte[] encode(Name apex, Name name, @Nullable Verdict verdict) {
+    ByteWriter out = new ByteWriter();
+    writeItem(out, apex, new Item(name, verdict, false));
+    return out.toBytes();
+  }
+
+  public static byte[] hash(byte[] encoded) {
+    return Arrays.copyOf(Sha256.of(encoded), HASH_BYTES);
+  }
+
+  /** What a hash adds to a replica's digest. An empty one, of no verdict, adds nothing. */
+  public static long digest(byte[] hash) {
+    return hash.length == 0 ? 0 : new ByteReader(hash).u64();
+  }
+
+  public static long digest(Name apex, Name name, @Nullable Verdict verdict) {
+    return verdict == null ? 0 : digest(Sha256.of(encode(apex, name, verdict)));
+  }
+
+  /** Whether format 1's reader takes the verdict. It discards a whole reply for one record. */
+  static boolean suitsFormat1(@Nullable Verdict verdict) {
+    if (verdict == null) {
+      return true;
+    }
+    return Stream.concat(verdict.records().stream(), verdict.glue().stream())
+        .allMatch(
+            record ->
+                org.xbill.DNS.Record.newRecord(
+                        record.owner().toDnsjava(), record.type(), DClass.IN, 0, record.data())
+                    != null);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // the order of the kinds is the format
+  private static void writeItem(ByteWriter out, Name apex, Item item) {
+    Verdict verdict = item.verdict;
+    writeName(out, apex, item.name);
+    out.u8((item.asked ? ASKED : 0) | (verdict == null ? 0 : verdict.kind().ordinal() + 1));
+    if (verdict != null) {
+      for (List<Rr> records : List.of(verdict.records(), verdict.glue())) {
+        out.varint(records.size());
+        records.forEach(record -> writeRecord(out, apex, item.name, record));
+      }
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // the order of the kinds is the format
+  private static Item readItem(ByteReader in, Name apex) {
+    Name name = readName(in, apex, in.count(Name.MAX_BYTES) - 1);
+    int flags = in.u8();
+    int kind = flags & ~ASKED;
+    if (kind > Verdict.Kind.values().length) {
+      throw new MalformedException("a reply has an unknown kind of verdict");
+    }
+    Supplier<Rr> record = () -> readRecord(in, apex, name);
+    Verdict verdict =
+        kind == 0
+            ? null
+            : new Verdict(
+                Verdict.Kind.values()[kind - 1], readList(in, record), readList(in, record));
+    return new Item(name, verdict, (flags & ASKED) != 0);
+  }
+
+  private static void writeRecord(ByteWriter out, Name apex, Name usualOwner, Rr record) {
+    if (record.owner().equals(usualOwner)) {
+      out.varint(0);
+    } else {
+      writeName(out, apex, record.owner());
+    }
+    out.varint(record.type()).varint(record.ttl()).sized(record.data());
+  }
+
+  private static Rr readRecord(ByteReader in, Name apex, Name usualOwner) {
+    int length = in.count(Name.MAX_BYTES);
+    Name owner = length == 0 ? usualOwner : readName(in, apex, length - 1);
+    Rr record = new Rr(owner, in.count(0xffff), in.count(Integer.MAX_VALUE), in.sized());
+    checkNames(record);
+    return record;
+  }
+
+  /** Lookups follow and compress the names in these types, and copy all other data unread. */
+  private static void checkNames(Rr record) {
+    byte[] data = record.data();
+    int end =
+        switch (record.type()) {
+          case Type.CNAME, Type.DNAME, Type.NS, Type.PTR -> Name.lengthAt(data, 0);
+          case Type.MX -> 2 + Name.lengthAt(data, 2);
+          case Type.SOA -> {
+            int second = Name.lengthAt(data, 0);
+            yield second + Name.lengthAt(data, second) + 5 * Integer.BYTES;
+          }
+          case Verdict.CONFIRMED_AT -> Short.BYTES + Long.BYTES;
+          default -> Math.min(data.length, 0xffff);
+        };
+    if (end != data.length) {
+      throw new MalformedException("a reply has a bad record at " + record.owner());
+    }
+  }
+
+  private static void writeName(ByteWriter out, Name apex, Name name) {
+    int length = name.length() - apex.length();
+    out.varint(length + 1L).raw(name.wire(), 0, length);
+  }
+
+  private static Name readName(ByteReader in, Name apex, int length) {
+    Name name = Name.fromWire(new ByteWriter().raw(in.raw(length)).raw(apex.wire()).toBytes());
+    if (!name.isWithin(apex)) {
+      throw new MalformedException("a reply names " + name + " in zone " + apex);
+    }
+    return name;
+  }
+
+  public static <T> List<T> readList(ByteReader in, Supplier<T> element) {
+    List<T> list = new ArrayList<>();
+    for (int left = in.count(in.remaining()); left > 0; left--) {
+      list.add(element.get());
+    }
+    return list;
+  }
+}

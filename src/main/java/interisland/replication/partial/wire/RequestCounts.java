@@ -1,0 +1,69 @@
+package interisland.replication.partial.wire;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Store;
+
+/**
+ * How far an origin's two streams of replies to one island have been written, or applied. Format 1
+ * has no numbers, and stores nothing. The state loop owns it.
+ */
+public final class RequestCounts {
+  private final Store store;
+  private final byte[] key;
+  public long replies;
+  public long late;
+
+  /** At the origin: see {@link LateReply#heard}. */
+  public long heard;
+
+  /** At the origin: the reply whose {@link Receipt} is awaited, or 0, and when it was written. */
+  public long awaited;
+
+  public long awaitedSince;
+
+  /** The {@link Reply#hash} of the last reply in format 3 that was written or received, or 0. */
+  public long previous;
+
+  public RequestCounts(Store store, byte[] key) {
+    this.store = store;
+    this.key = key;
+    byte[] row = store.get(key);
+    if (row != null) {
+      ByteReader in = new ByteReader(row);
+      replies = in.varint();
+      late = in.varint();
+      heard = in.varint();
+      if (in.remaining() > 0) {
+        awaited = in.varint();
+        awaitedSince = in.varint();
+        previous = in.u64();
+      }
+    }
+  }
+
+  public void received(Receipt receipt) {
+    if (receipt.number() >= awaited) {
+      awaited = 0;
+      save();
+    }
+  }
+
+  public void save() {
+    ByteWriter out = new ByteWriter().varint(replies).varint(late).varint(heard);
+    if (previous != 0) {
+      out.varint(awaited).varint(awaitedSince).u64(previous);
+    }
+    store.put(key, out.toBytes());
+  }
+
+  public void clear() {
+    replies = 0;
+    late = 0;
+    heard = 0;
+    awaited = 0;
+    awaitedSince = 0;
+    previous = 0;
+    store.delete(key);
+  }
+}

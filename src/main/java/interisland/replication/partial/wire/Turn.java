@@ -1,0 +1,51 @@
+package interisland.replication.partial.wire;
+
+/**
+ * Where a request stands among others, by how much its requester has asked. Every requester's first
+ * pending name goes before anyone's second and third, those before anyone's next four, and so on,
+ * so requesters take turns though nothing is kept for each.
+ *
+ * @param level lower goes first
+ * @param weight the bit length of its requester's count of recent tickets. Where there is no room
+ *     for a name, a heavier one gives way
+ */
+public record Turn(int level, int weight) {
+  /** A requester's first name. The levels before it are for names that many await. */
+  static final int FIRST = 6;
+
+  /** From here on, requests and their replies go where others can overtake them. */
+  public static final int BULK = FIRST + 9;
+
+  public static final int LEVELS = 32;
+  public static final int HEAVIEST = 63;
+
+  /** For upkeep, and for the requests of an island that gives no turns. */
+  public static final Turn LAST = new Turn(LEVELS - 1, HEAVIEST);
+
+  /** For a repair, which holds up all of its zone's names. */
+  public static final Turn URGENT = new Turn(0, 0);
+
+  /** For a name that is needed again, by a requester who is not known. */
+  public static final Turn MIDDLE = new Turn(BULK - 1, HEAVIEST);
+
+  /** For a name that an operator orders. */
+  public static final Turn ORDERED = new Turn(BULK, 0);
+
+  /** The turn of a new ticket, whose address already has these pending, and had these lately. */
+  public static Turn of(long pending, long recent) {
+    return new Turn(Math.min(FIRST + bits(pending), LEVELS - 2), bits(recent));
+  }
+
+  /** Each doubling of those who wait gains a level. */
+  public Turn sharedBy(long waiters) {
+    return new Turn(Math.max(0, level - bits(waiters / 2)), weight);
+  }
+
+  public Turn best(Turn other) {
+    return new Turn(Math.min(level, other.level), Math.min(weight, other.weight));
+  }
+
+  private static int bits(long count) {
+    return Long.SIZE - Long.numberOfLeadingZeros(Math.max(0, count));
+  }
+}

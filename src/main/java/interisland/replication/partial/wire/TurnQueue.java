@@ -1,0 +1,78 @@
+package interisland.replication.partial.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
+public final class TurnQueue {
+  private final StoredQueue[] levels = new StoredQueue[Turn.LEVELS];
+
+  /** The last level has a table of its own, which is all that format 1 uses. */
+  public TurnQueue(Store store, String island, PartialTable table, @Nullable PartialTable last) {
+    for (int level = 0; level < levels.length; level++) {
+      boolean apart = last != null && level == Turn.LAST.level();
+      var prefix = apart ? requireNonNull(last).key(island) : table.key(island).u8(level);
+      levels[level] = new StoredQueue(store, prefix.toBytes());
+    }
+  }
+
+  public void add(NameRequest request) {
+    levels[request.turn().level()].add(request.toBytes());
+  }
+
+  /** The level of the next request, or {@link Turn#LEVELS} if there is none. */
+  public int nextLevel() {
+    int level = 0;
+    while (level < levels.length && levels[level].isEmpty()) {
+      level++;
+    }
+    return level;
+  }
+
+  public boolean isEmpty() {
+    return nextLevel() == levels.length;
+  }
+
+  /** Whether the next request belongs to this lane. Format 1 has one lane, which is not bulk. */
+  public boolean hasNext(boolean bulk) {
+    int level = nextLevel();
+    return level < levels.length && bulk == (level >= Turn.BULK);
+  }
+
+  public NameRequest take() {
+    return NameRequest.read(new ByteReader(levels[nextLevel()].take()));
+  }
+
+  /** Up to so many of the requests that follow the first few. They stay queued. */
+  public List<NameRequest> peek(long first, int limit) {
+    List<NameRequest> requests = new ArrayList<>();
+    long skipped = first;
+    for (StoredQueue level : levels) {
+      for (long i = skipped; i < level.size() && requests.size() < limit; i++) {
+        requests.add(NameRequest.read(new ByteReader(level.get(i))));
+      }
+      skipped = Math.max(0, skipped - level.size());
+    }
+    return requests;
+  }
+
+  public long size() {
+    long size = 0;
+    for (StoredQueue level : levels) {
+      size += level.size();
+    }
+    return size;
+  }
+
+  public void clear() {
+    for (StoredQueue level : levels) {
+      level.clear();
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package interisland.replication.partial.wire;
+
+import interisland.dns.Name;
+import interisland.replication.feed.Feeds;
+
+/** What partial replicas need of the feeds, which know each origin's zones. For the state loop. */
+public interface ZoneLists {
+  /** Starts to follow an origin's zone list, if it is not followed. Only in a command. */
+  void follow(String origin);
+
+  /** False while this epoch of the origin awaits an operator's adoption. */
+  boolean accepts(String origin, long epoch);
+
+  boolean isListed(Name apex);
+
+  /**
+   * Raises the alarm for a partial replica whose history is not its origin's. Only in a command.
+   */
+  void forked(Name apex);
+
+  /** Whether such a replica still awaits an operator's adoption. */
+  boolean isForked(Name apex);
+
+  /** Whether an own zone must be, to other islands, as if it did not exist. */
+  default boolean isHidden(Name apex) {
+    return false;
+  }
+
+  /** Whether an order to hide names this very apex, and not only a pattern that covers it. */
+  default boolean isHiddenByName(Name apex) {
+    return false;
+  }
+
+  /** Whether requests for an own zone must wait, as it is not known yet whether it is hidden. */
+  default boolean isHidingInDoubt(Name apex) {
+    return false;
+  }
+
+  /** Whether requests for a name in a resolver's zone must wait, for the same reason. */
+  default boolean isHidingInDoubt(Name apex, Name name) {
+    return false;
+  }
+
+  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  default boolean isUnlistedAfter(String origin, Name apex, long time) {
+    return false;
+  }
+
+  /** The time from which an origin's word ages, if it states this one and arrives now. */
+  default long believed(String origin, long stated, long now) {
+    return Math.min(stated, now);
+  }
+
+  /** Whether that island has confirmed that it holds an own zone whole. */
+  default boolean isHeldWhole(Name apex, String island) {
+    return false;
+  }
+
+  /** Starts to follow the lists that will tell of an awaited name's zone. Only in a command. */
+  default void followFor(Name name) {}
+
+  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
+  default boolean isMoving(Name name) {
+    return false;
+  }
+
+  /** Whether an own zone is no longer under this island's suffixes. */
+  default boolean isCeded(Name apex) {
+    return false;
+  }
+
+  /** Whether it is still in the federation. */
+  default boolean isIsland(String name) {
+    return true;
+  }
+
+  static ZoneLists of(Feeds feeds) {
+    return new ZoneLists() {
+      @Override
+      public boolean isIsland(String name) {
+        return feeds.isIsland(name);
+      }
+
+      @Override
+      public void follow(String origin) {
+        feeds.follow(origin);
+      }
+
+      @Override
+      public void followFor(Name name) {
+        feeds.followFor(name);
+      }
+
+      @Override
+      public boolean isMoving(Name name) {
+        return feeds.isMoving(name);
+      }
+
+      @Override
+      public boolean isCeded(Name apex) {
+        return feeds.isCeded(apex);
+      }
+
+      @Override
+      public boolean accepts(String origin, long epoch) {
+        return feeds.accepts(origin, epoch);
+      }
+
+      @Override
+      public boolean isListed(Name apex) {
+        return feeds.isListed(apex);
+      }
+
+      @Override
+      public void forked(Name apex) {
+        feeds.forked(apex);
+      }
+
+      @Override
+      public boolean isForked(Name apex) {
+        return feeds.isForked(apex);
+      }
+
+      @Override
+      public boolean isHidden(Name apex) {
+        return feeds.isHidden(apex);
+      }
+
+      @Override
+      public boolean isHiddenByName(Name apex) {
+        return feeds.isHiddenByName(apex);
+      }
+
+      @Override
+      public boolean isHidingInDoubt(Name apex) {
+        return feeds.isHidingInDoubt(apex);
+      }
+
+      @Override
+      public boolean isHidingInDoubt(Name apex, Name name) {
+        return feeds.isHidingInDoubt(apex, name);
+      }
+
+      @Override
+      public boolean isUnlistedAfter(String origin, Name apex, long time) {
+        return feeds.isUnlistedAfter(origin, apex, time);
+      }
+
+      @Override
+      public long believed(String origin, long stated, long now) {
+        return feeds.believed(origin, stated, now);
+      }
+
+      @Override
+      public boolean isHeldWhole(Name apex, String island) {
+        return feeds.isHeldWhole(apex, island);
+      }
+    };
+  }
+}

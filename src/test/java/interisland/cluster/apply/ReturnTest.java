@@ -1,0 +1,124 @@
+package interisland.cluster.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
+import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.member.ClusterNodeTest;
+import interisland.cluster.member.SimulatedIsland;
+import interisland.cluster.member.SimulatedIsland.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The island's witness checks that every node has the same state at each position. */
+class ReturnTest {
+  private static final int MISSED = 2000;
+
+  /** A stretch is 128 entries, and a node applies the first and the last from the log. */
+  private static final int FEW = 260;
+
+  private SimulatedIsland island = new SimulatedIsland(1, 3, CheckpointPolicy.DEFAULT);
+
+  @Test
+  void aNodeRedoesWhatItMissedInPlaceOfApplyingIt() {
+    Node follower = miss();
+    follower.start();
+    island.assertConverges();
+    assertThat(follower.machine.restores).isEqualTo(1);
+    assertThat(follower.machine.work).isLessThan(FEW);
+  }
+
+  @Test
+  void aWholeIslandGoesOnFromItsOwnEffects() {
+    island.write(island.leader(), MISSED);
+    island.run(1000);
+    island.nodes.forEach(node -> Folders.list(effects(node)).forEach(node.disk::sync));
+    island.nodes.forEach(Node::kill);
+    island.nodes.forEach(Node::start);
+    island.assertConverges();
+    assertThat(island.nodes).allMatch(node -> node.machine.work < FEW);
+  }
+
+  @Test
+  void aStretchWithoutEffectsIsAppliedFromTheLog() {
+    Node follower = miss();
+    island.await(island.leader().propose(2 << 20));
+    island.write(island.leader(), MISSED);
+    follower.start();
+    island.assertConverges();
+    assertThat(follower.machine.restores).isEqualTo(1);
+    assertThat(follower.machine.work).isBetween(1L, 2L * FEW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 8, 12, 20, 300, 9000})
+  void damagedEffectsOnlyCostTime(int offset) throws IOException {
+    Node follower = miss();
+    Path file = Folders.list(effects(island.leader())).getLast();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 0x40;
+    Files.write(file, bytes);
+    follower.start();
+    island.assertConverges();
+  }
+
+  @Test
+  void aNodeThatMissedMoreThanACheckpointHoldsFetchesOne() {
+    island = new SimulatedIsland(1, 3, new CheckpointPolicy(1 << 20, 1000, 64 << 20));
+    Node follower = miss();
+    for (int i = 0; i < 6; i++) {
+      island.await(island.leader().propose(2 << 20));
+    }
+    island.run(10_000);
+    follower.start();
+    island.assertConverges();
+    assertThat(follower.machine.restores).isEqualTo(2);
+    assertThat(follower.machine.work).isLessThan(FEW);
+  }
+
+  @Test
+  void aNodeReturnsThoughTheLeaderDiesMeanwhile() {
+    Node follower = miss();
+    Node leader = island.leader();
+    follower.start();
+    island.await("its restore", () -> follower.machine.restores == 1, 1000);
+    follower.state.pause();
+    island.run(700);
+    leader.kill();
+    follower.state.resume();
+    island.assertConverges();
+  }
+
+  @Test
+  void aNodeThatReturnsToNoMajorityRefusesItsCommandsInTime() {
+    island.assertConverges();
+    Node lone = island.followers().getFirst();
+    island.write(lone, 40);
+    island.run(1000);
+    island.nodes.forEach(Node::kill);
+    Folders.delete(effects(lone));
+    lone.start();
+    island.run(1000);
+    assertThat(lone.log.status().committed()).isGreaterThan(lone.log.status().applied());
+    assertThat(ClusterNodeTest.refusalOf(island, lone.propose(10)).reason())
+        .isEqualTo(Refusal.Reason.UNAVAILABLE);
+  }
+
+  private Node miss() {
+    island.assertConverges();
+    Node follower = island.followers().getFirst();
+    follower.kill();
+    island.write(island.leader(), MISSED);
+    return follower;
+  }
+
+  private static Path effects(Node node) {
+    return new DataFolder(node.disk).effects();
+  }
+}

@@ -1,0 +1,131 @@
+package interisland.cluster.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Alarms.Alarm;
+import interisland.cluster.folder.Manifest;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.LogRecord;
+import interisland.cluster.log.Mark;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.Operation;
+import interisland.cluster.raft.RaftCodec;
+import interisland.cluster.raft.RaftModels;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class PeerEnvelopeTest {
+  private static final Member MEMBER = new Member("tharsis-1", "10.0.0.1:7000");
+  private static final Incarnation INCARNATION = new Incarnation(1, 2, -3);
+  private static final Mark MARK = new Mark(9, 2, List.of(MEMBER));
+  private static final List<PeerMessage> MESSAGES =
+      List.of(
+          new PeerMessage.Raft(
+              RaftCodec.encode(
+                  new RaftCodec.Hinted(
+                      RaftCodec.append(RaftModels.endpoint(MEMBER), 3)
+                          .setLogEntries(
+                              List.of(
+                                  RaftModels.entry(
+                                      new LogRecord(
+                                          1,
+                                          3,
+                                          new Operation.Voters(List.of(MEMBER), MEMBER).encode()))))
+                          .build(),
+                      0,
+                      0))),
+          new PeerMessage.Forward(
+              new Operation.Batch(
+                      MEMBER,
+                      1,
+                      2,
+                      3,
+                      List.of(new Operation.Item(Operation.Item.Kind.PART, new byte[5])))
+                  .encode()),
+          new PeerMessage.Hello(
+              Condition.RUNNING,
+              true,
+              false,
+              7,
+              List.of(MEMBER),
+              INCARNATION,
+              2,
+              List.of(new Alarm("disk-failed", "a", "why")),
+              true,
+              new PeerMessage.Doubt(
+                  Set.of("TICKET/1"), new Operation.Compare(3, List.of(new byte[] {7, 1, 2})))),
+          new PeerMessage.Behind(5),
+          new PeerMessage.Fetch(-1, true),
+          new PeerMessage.Offer(
+              4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
+          new PeerMessage.Chunk(new PeerMessage.Read(1, 2, 3), new byte[] {4}),
+          new PeerMessage.Replaying(5),
+          new PeerMessage.WantEffects(5, true),
+          new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
+          new PeerMessage.Shortcut(6),
+          new PeerMessage.Unsound(1),
+          new PeerMessage.Unheard(),
+          new PeerMessage.AskNoted(-2, new Operation.Replacing("old", MEMBER), true),
+          new PeerMessage.Noted(-2, true),
+          new PeerMessage.Digest(
+              9, Set.of("zones"), new TreeMap<>(Map.of("zones", -1L, "TICKET/1", 2L))),
+          new PeerMessage.Digest(
+              9, Set.of("zones", "TICKET/1"), new TreeMap<>(Map.of("zones", -1L))),
+          new PeerMessage.AskApplied(9),
+          new PeerMessage.HasApplied(9, 3),
+          new PeerMessage.RollCall(-7),
+          new PeerMessage.Present(-7),
+          new PeerMessage.Change(1, List.of(MEMBER), MEMBER, true),
+          new PeerMessage.ChangeRefused(1, "why"));
+
+  @Test
+  void everyMessageComesBackAsSent() {
+    for (PeerMessage message : MESSAGES) {
+      PeerEnvelope envelope = new PeerEnvelope(-5, MEMBER, INCARNATION, message);
+      assertThat(PeerEnvelope.decode(envelope.encode()))
+          .usingRecursiveComparison()
+          .isEqualTo(envelope);
+    }
+  }
+
+  @Property(seed = "1", tries = 5000)
+  void aChangedMessageIsReadOrRefusedAsMalformed(
+      @ForAll @IntRange(max = 9) int kind, @ForAll long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    byte[] bytes = new PeerEnvelope(1, MEMBER, INCARNATION, MESSAGES.get(kind)).encode();
+    bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+    byte[] changed = Arrays.copyOf(bytes, bytes.length - random.nextInt(2));
+    Throwable failure =
+        catchThrowable(
+            () -> {
+              switch (PeerEnvelope.decode(changed).message()) {
+                case PeerMessage.Raft(byte[] raft) -> RaftCodec.decode(MEMBER, raft);
+                case PeerMessage.Forward(byte[] operation) -> Operation.decode(operation);
+                default -> {}
+              }
+            });
+    assertThat(failure == null || failure instanceof MalformedException).as("%s", failure).isTrue();
+  }
+
+  @Test
+  void aManifestNamesOnlyFilesInsideItsFolder() {
+    for (String path : List.of("../log", "/etc/passwd", "store/../../x", "")) {
+      byte[] manifest = new Manifest(1, MARK, List.of(new Manifest.File(path, 0, 0))).encode();
+      assertThatThrownBy(() -> Manifest.decode(manifest))
+          .hasMessageContaining("outside its folder");
+    }
+  }
+}
