@@ -1,4 +1,7 @@
-/** The last serial that an island showed at each apex, which outlives the zone that had it. */
+/**
+ * Keeps serials from going back: the last that an island showed at each apex, and the ceilings that
+ * its own serials stay under, so that a restore can pass them.
+ */
 @NullMarked
 package interisland.origin.serial;
 

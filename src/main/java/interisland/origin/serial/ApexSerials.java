@@ -1,0 +1,88 @@
+package interisland.origin.serial;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The stored record of one apex's serials. It outlives the zones that are at the apex. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
+final class ApexSerials {
+  static final byte[] TABLE = Keyspace.SERIALS.key(1).toBytes();
+
+  /**
+   * The last version of an own zone that was removed.
+   *
+   * @param epoch the one that made this serial, if it is known
+   */
+  record Ending(int serial, long sequence, byte @Nullable [] digest, @Nullable Long epoch) {}
+
+  /** Serials of the present history that the island has shown with other records. */
+  record Reused(int from, int to) {
+    boolean has(int serial) {
+      return Integer.compareUnsigned(serial - from, to - from) <= 0;
+    }
+  }
+
+  /** Null if the island has never bounded this apex. {@link IslandSerials#unknown} then does. */
+  @Nullable Line line;
+
+  @Nullable Hold hold;
+  @Nullable Ending ending;
+
+  /** The last serial that another origin may have given, until a zone begins here. */
+  @Nullable Integer inherited;
+
+  @Nullable Restored restored;
+  @Nullable Reused reused;
+
+  /** Whether any serial may have stood for other records, so that secondaries get no steps. */
+  boolean sentWhole;
+
+  static ApexSerials read(Store store, Name apex) {
+    byte[] row = store.get(key(apex));
+    return row == null ? new ApexSerials() : decode(row);
+  }
+
+  static ApexSerials decode(byte[] row) {
+    return Cbor.decode(row, ApexSerials.class);
+  }
+
+  /** Visits every stored record. The visitor may write. */
+  static void forEach(Store store, BiConsumer<Name, ApexSerials> visitor) {
+    Page.walk(store, TABLE, row -> visitor.accept(apexOf(row), decode(row.value())));
+  }
+
+  static Name apexOf(Page.Row row) {
+    return Name.fromWire(row.key(), Keyspace.TABLE_BYTES);
+  }
+
+  void write(Store store, Name apex) {
+    store.put(key(apex), Cbor.encode(this));
+  }
+
+  /** A history begins at one serial, and another was last shown at the second. */
+  void noteReuse(int first, int shown) {
+    int last = reused != null && reused.has(shown) ? reused.to : shown;
+    if (Serials.isAtLeast(last, first)) {
+      reused = new Reused(first, last);
+    }
+  }
+
+  /** The zone has reached its floor, or the operator has let it off. */
+  void release() {
+    hold = null;
+    line = line == null ? null : line.withFloor(Line.NO_FLOOR);
+  }
+
+  private static byte[] key(Name apex) {
+    return Keyspace.SERIALS.key(1).raw(apex.wire()).toBytes();
+  }
+}

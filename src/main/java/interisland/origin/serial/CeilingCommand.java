@@ -1,0 +1,36 @@
+package interisland.origin.serial;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import java.util.SortedMap;
+
+/** What the log carries for {@link Ceilings}. Each gives the number of the last roll call. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface CeilingCommand extends Command<Long> {
+  /** A backup is about to be taken. From then on, ceilings are reset only on an order. */
+  record BackingUp() implements CeilingCommand {}
+
+  /** Asks every member to answer. */
+  record RollCall() implements CeilingCommand {}
+
+  /** A member's own word that it has applied a roll call, and so all that came before. */
+  record Present(String node, long round) implements CeilingCommand {}
+
+  /**
+   * Gives every apex a new ceiling, and calls the roll. The old ceilings bind too, until {@link
+   * Superseded}.
+   *
+   * @param serials those that some zones are about to jump to
+   */
+  record Supersede(SortedMap<Name, Integer> serials) implements CeilingCommand {}
+
+  /** The backup that has the ceilings of this roll call is saved, so earlier ones are void. */
+  record Superseded(long round) implements CeilingCommand {}
+
+  /** If the island has no backup: gives every apex a new ceiling, once every member has it. */
+  record Renew() implements CeilingCommand {}
+
+  /** The same for one zone, which is about to jump to this serial. */
+  record Raise(Name apex, int serial) implements CeilingCommand {}
+}

@@ -1,0 +1,211 @@
+package interisland.origin.serial;
+
+import static interisland.origin.serial.OwnSerials.serialOf;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.base.time.AgreedTime;
+import interisland.cluster.log.Member;
+import interisland.cluster.state.IslandState;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.origin.serial.IslandSerials.Backups;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resets an island's ceilings. A serial may use a new ceiling only once every copy of the state that
+ * could be restored has it: each member's folder, and the one backup that voids all earlier ones.
+ * So a reset takes two steps, with a roll call of the members between them. The state loop owns it.
+ */
+public final class Ceilings implements StateModule<CeilingCommand> {
+  private final IslandState state;
+  private final Store store;
+  private final OwnSerials serials;
+  private Runnable changed = () -> {};
+
+  public Ceilings(IslandState state, Ledger ledger) {
+    this.state = state;
+    store = state.store();
+    serials = new OwnSerials(state, ledger);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.SERIALS;
+  }
+
+  @Override
+  public Class<CeilingCommand> commands() {
+    return CeilingCommand.class;
+  }
+
+  /** The listener hears of each command and each reload. It must not change the state. */
+  void onChange(Runnable listener) {
+    changed = listener;
+  }
+
+  OwnSerials serials() {
+    return serials;
+  }
+
+  @Override
+  public void reload() {
+    changed.run();
+  }
+
+  @Override
+  public Object apply(CeilingCommand command) {
+    IslandSerials island = IslandSerials.read(state);
+    switch (command) {
+      case CeilingCommand.BackingUp _ -> {
+        island.backups = Backups.TAKEN;
+        island.lead = Math.max(island.lead, island.now(state) - state.time());
+      }
+      case CeilingCommand.RollCall _ -> island.round++;
+      case CeilingCommand.Present(String node, long round) -> {
+        island.present.merge(node, Math.min(round, island.round), Math::max);
+        island.present.keySet().retainAll(members());
+      }
+      case CeilingCommand.Supersede(Map<Name, Integer> wanted) -> {
+        wanted.keySet().forEach(this::requireKnown);
+        resetAll(island, wanted);
+        island.backups = Backups.TAKEN;
+        island.awaitsBackup = true;
+      }
+      case CeilingCommand.Superseded(long round) -> superseded(island, round);
+      case CeilingCommand.Renew _ -> {
+        if (island.backups == Backups.NONE) {
+          resetAll(island, Map.of());
+        }
+      }
+      case CeilingCommand.Raise(Name apex, int serial) -> {
+        if (mayRaise(island, apex, serial)) {
+          island.pending = ++island.round;
+          reset(island, island.now(state), apex, ApexSerials.read(store, apex), serial);
+        }
+      }
+    }
+    Long pending = island.pending;
+    if (pending != null && !island.awaitsBackup && absent(island, pending).isEmpty()) {
+      island.settled = pending;
+      island.pending = null;
+    }
+    island.write(store);
+    changed.run();
+    return island.round;
+  }
+
+  private void superseded(IslandSerials island, long round) {
+    if (round > 0 && round == island.settled) {
+      return;
+    }
+    if (island.pending == null || island.pending != round) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "another `backup --supersede` has begun since this one, so this backup is void");
+    }
+    requireEveryMember(island, round);
+    island.awaitsBackup = false;
+  }
+
+  private void resetAll(IslandSerials island, Map<Name, Integer> wanted) {
+    for (Zone zone : serials.ownZones()) {
+      serials.change(zone.apex(), record -> record.line = serials.lineOf(zone, record));
+    }
+    long now = island.now(state);
+    island.pending = ++island.round;
+    island.lead = now - state.time();
+    island.unknown =
+        island.unknown.reset(island.unknown.floor(), now, island.round, island.settled);
+    ApexSerials.forEach(store, (apex, record) -> reset(island, now, apex, record, wanted.get(apex)));
+  }
+
+  private void reset(
+      IslandSerials island, long now, Name apex, ApexSerials record, @Nullable Integer wanted) {
+    Line line = lineAt(apex, record);
+    OptionalInt last = lastSerial(apex);
+    if (line == null || last.isEmpty()) {
+      return;
+    }
+    int serial = last.getAsInt();
+    line = line.countedFrom(line.height(serial));
+    long height = Math.max(line.reached(serial), wanted == null ? 0 : line.height(wanted));
+    record.line = line.reset(height, now, island.round, island.settled);
+    record.write(store, apex);
+  }
+
+  private void requireKnown(Name apex) {
+    if (lineAt(apex, ApexSerials.read(store, apex)) == null) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "a serial is given for %s, which has no ceiling at %s".formatted(apex, state.island()));
+    }
+  }
+
+  private @Nullable Line lineAt(Name apex, ApexSerials record) {
+    Zone zone = serials.own(apex);
+    return zone != null ? serials.lineOf(zone, record) : serials.lineOfVacant(apex, record);
+  }
+
+  private OptionalInt lastSerial(Name apex) {
+    Zone zone = serials.own(apex);
+    return zone != null ? OptionalInt.of(serialOf(zone)) : serials.lastSerial(apex);
+  }
+
+  /** Whether the island has no backup, and this serial would leave the apex short of room. */
+  boolean mayRaise(IslandSerials island, Name apex, int serial) {
+    Line line = island.backups == Backups.NONE ? lineAt(apex, ApexSerials.read(store, apex)) : null;
+    OptionalInt last = line == null ? OptionalInt.empty() : lastSerial(apex);
+    return line != null
+        && last.isPresent()
+        && Serials.isAtLeast(serial, last.getAsInt())
+        && line.height(last.getAsInt()) + Line.distance(last.getAsInt(), serial)
+            > line.limit(island.now(state), island.settled) - CeilingWatch.LEAST_ROOM;
+  }
+
+  /** Whether a backup needs a {@link CeilingCommand.BackingUp} first. */
+  public boolean mustHearOfBackup() {
+    IslandSerials island = IslandSerials.read(state);
+    long lead = state.elapsed() + island.shift - state.clock().now();
+    return island.backups != Backups.TAKEN || lead > island.lead + AgreedTime.TOLERANCE_MS;
+  }
+
+  /** The members that have yet to answer a roll call. */
+  public List<String> absent(long round) {
+    return absent(IslandSerials.read(state), round);
+  }
+
+  /** Refuses if a member has yet to answer a roll call. */
+  public void requireEveryMember(long round) {
+    requireEveryMember(IslandSerials.read(state), round);
+  }
+
+  private void requireEveryMember(IslandSerials island, long round) {
+    List<String> absent = absent(island, round);
+    if (!absent.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "--supersede needs every gateway, and %s did not answer. Start or remove it, and try again; earlier backups still hold"
+              .formatted(String.join(", ", absent)));
+    }
+  }
+
+  private List<String> absent(IslandSerials island, long round) {
+    return members().stream().filter(node -> island.present.getOrDefault(node, 0L) < round).toList();
+  }
+
+  List<String> members() {
+    return state.view().voters().stream().map(Member::name).toList();
+  }
+
+  IslandState state() {
+    return state;
+  }
+}

@@ -1,0 +1,357 @@
+package interisland.origin.serial;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.base.store.Store;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.origin.serial.ApexSerials.Ending;
+import interisland.zone.Admission;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Overrides;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The serials of an island's own zones, as they begin, change and end. Every serial that the island
+ * gives is newer than the last at its apex, and under the apex's ceiling. It keeps nothing in
+ * memory, and the state loop owns it.
+ */
+public final class OwnSerials {
+  private final StateContext state;
+  private final Ledger ledger;
+  private final Store store;
+
+  public OwnSerials(StateContext state, Ledger ledger) {
+    this.state = state;
+    this.ledger = ledger;
+    store = state.store();
+  }
+
+  /** The bounds of a zone that the island numbers, and that is at this serial. */
+  public static SerialLimit limit(StateContext state, Name apex, int serial) {
+    IslandSerials island = IslandSerials.read(state);
+    ApexSerials record = ApexSerials.read(state.store(), apex);
+    Line line = record.line;
+    if (line == null) {
+      line = island.lineOfUnchanged(serial);
+      record.line = line;
+      record.write(state.store(), apex);
+    }
+    return new SerialLimit(state.store(), apex, line, record.hold, island, island.now(state));
+  }
+
+  /** How far a zone leaps if no ceiling tells what a lost life of the island gave it. */
+  public static long leapOfUnknown(StateContext state) {
+    return IslandSerials.read(state).unknown.floor();
+  }
+
+  public @Nullable Hold hold(Name apex) {
+    return ApexSerials.read(store, apex).hold;
+  }
+
+  /** Whether a secondary that has this serial may have it with other records. */
+  public boolean isReused(Name apex, int serial) {
+    ApexSerials record = ApexSerials.read(store, apex);
+    return record.sentWhole || (record.reused != null && record.reused.has(serial));
+  }
+
+  /** Takes the operator's word that every secondary has the zone's present history. */
+  public void allowSteps(Name apex) {
+    change(apex, record -> record.sentWhole = false);
+  }
+
+  /** The last serial at an apex that now has no zone, be it of an own zone or of a replica. */
+  public OptionalInt lastSerial(Name apex) {
+    return lastSerial(apex, ApexSerials.read(store, apex));
+  }
+
+  private OptionalInt lastSerial(Name apex, ApexSerials record) {
+    LastShown shown = shownSince(apex, record);
+    Integer inherited = record.inherited;
+    if (inherited != null) {
+      boolean passed = shown != null && Serials.isNewer(shown.serial(), inherited);
+      return OptionalInt.of(passed ? requireNonNull(shown).serial() : inherited);
+    }
+    if (shown != null) {
+      return OptionalInt.of(shown.serial());
+    }
+    return record.ending == null ? OptionalInt.empty() : OptionalInt.of(record.ending.serial());
+  }
+
+  /** This island's epoch that made {@link #lastSerial}, if one is known to have. */
+  @Nullable Long lastEpoch(Name apex, ApexSerials record) {
+    return record.ending == null || record.inherited != null || shownSince(apex, record) != null
+        ? null
+        : record.ending.epoch();
+  }
+
+  private @Nullable LastShown shownSince(Name apex, ApexSerials record) {
+    LastShown shown = LastShown.read(store, apex);
+    return shown != null && (record.ending == null || !shown.origin().equals(state.island()))
+        ? shown
+        : null;
+  }
+
+  /** The line of an apex with no zone, unless another origin has numbered it since. */
+  @Nullable Line lineOfVacant(Name apex, ApexSerials record) {
+    LastShown shown = LastShown.read(store, apex);
+    return record.inherited == null && shown != null && !shown.origin().equals(state.island())
+        ? null
+        : record.line;
+  }
+
+  /** Whether these records are known not to be those that the apex last had. */
+  public boolean differs(Zone built) {
+    Ending ending = ApexSerials.read(store, built.apex()).ending;
+    return ending != null
+        && ending.digest() != null
+        && ending.serial() == serialOf(built)
+        && !Arrays.equals(ending.digest(), Ledger.Copy.of(built).digest());
+  }
+
+  /** Refuses if no serial is newer than all that the apex may have shown (RFC 1982). */
+  public Numbering numbering(Name apex) {
+    ApexSerials record = ApexSerials.read(store, apex);
+    OptionalInt last = lastSerial(apex, record);
+    Line line = lineOfVacant(apex, record);
+    long leap =
+        line == null || last.isEmpty()
+            ? leapOfUnknown(state)
+            : Math.max(0, line.floor() - line.height(last.getAsInt()) - 1);
+    if (leap >= Integer.MAX_VALUE) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island's restores add up to half the range of serials, so no leap is safe for %s."
+                  + " Use `zone add --keep-serial`, with a serial above the last that was served if it is not new."
+                  + " For a resolver, then remove that zone")
+              .formatted(apex));
+    }
+    return line == null || last.isEmpty()
+        ? new Numbering(last, (int) leap)
+        : new Numbering(OptionalInt.of(last.getAsInt() + (int) leap), 0);
+  }
+
+  /** Other islands hold back a sequence below one that they have shown. */
+  public long firstSequence(Name apex) {
+    Ending ending = ApexSerials.read(store, apex).ending;
+    return ending == null ? 0 : ending.sequence() + 1;
+  }
+
+  /** Adds a zone that the island numbers. Refuses one whose serial is above the apex's ceiling. */
+  public void begin(Ledger.Copy copy, ZoneInfo info) {
+    long sequence = begin(copy.built().apex(), serialOf(copy.built()));
+    install(copy, info, sequence);
+  }
+
+  /** The same for a zone that the caller installs. Gives its first sequence. */
+  public long begin(Name apex, int serial) {
+    IslandSerials island = IslandSerials.read(state);
+    long now = island.now(state);
+    ApexSerials record = ApexSerials.read(store, apex);
+    OptionalInt last = lastSerial(apex, record);
+    Line line = lineOfVacant(apex, record);
+    if (line == null || last.isEmpty()) {
+      record.line = island.lineOfUnchanged(serial);
+      record.sentWhole |= island.unknown.floor() > 0;
+    } else {
+      int from = Serials.isNewer(serial, last.getAsInt()) ? last.getAsInt() : serial;
+      new SerialLimit(store, apex, line, null, island, now).admit(from, serial);
+      long height = line.height(last.getAsInt()) + Line.distance(last.getAsInt(), serial);
+      record.line = line.countedFrom(height);
+      record.sentWhole |= height < line.floor();
+    }
+    record.release();
+    last.ifPresent(shown -> record.noteReuse(serial, shown));
+    return open(apex, record);
+  }
+
+  /** Adds a zone whose serials come from a primary. They have no ceiling. */
+  public void beginFollowing(Ledger.Copy copy, ZoneInfo info) {
+    Name apex = copy.built().apex();
+    ApexSerials record = ApexSerials.read(store, apex);
+    if (lineOfVacant(apex, record) == null) {
+      record.line = IslandSerials.read(state).unknown.above(serialOf(copy.built()));
+    }
+    record.sentWhole |= requireNonNull(record.line).floor() > 0;
+    install(copy, info, open(apex, record));
+  }
+
+  private long open(Name apex, ApexSerials record) {
+    long sequence = record.ending == null ? 0 : record.ending.sequence() + 1;
+    record.ending = null;
+    record.inherited = null;
+    record.write(store, apex);
+    return sequence;
+  }
+
+  private void install(Ledger.Copy copy, ZoneInfo info, long sequence) {
+    ledger.install(copy, info, new Head(state.epoch(), sequence, new byte[0], copy.digest()));
+  }
+
+  /** A zone that the island has numbered begins to follow a primary. */
+  public void follow(Zone zone) {
+    change(
+        zone.apex(),
+        record -> {
+          record.line = lineOf(zone, record);
+          record.hold = null;
+        });
+  }
+
+  /**
+   * The island numbers a followed zone from now on. After a restore the zone passes its ceiling,
+   * since the life that was lost may have numbered it too. Refuses before it changes anything.
+   *
+   * @return whether the zone must be withheld, because only its signer can do that
+   */
+  public boolean stopFollowing(Zone zone) {
+    Name apex = zone.apex();
+    int serial = serialOf(zone);
+    IslandSerials island = IslandSerials.read(state);
+    ApexSerials record = ApexSerials.read(store, apex);
+    Line line = lineOf(zone, record);
+    long leap = line.reached(serial) - line.height(serial);
+    if (leap > Integer.MAX_VALUE) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island's restores add up to half the range of serials, so no leap is safe for %s."
+                  + " Save its records and give --drop. Then use `zone add --keep-serial`, with a serial above the last that was served")
+              .formatted(apex));
+    }
+    if (leap == 0) {
+      new SerialLimit(store, apex, line, null, island, island.now(state)).admit(serial, serial);
+    }
+    boolean waits = leap > 0 && Admission.isSigned(zone);
+    record.line = line.countedFrom(line.height(serial));
+    if (waits) {
+      record.hold = Hold.AWAITS_SIGNER;
+    } else {
+      record.release();
+      moveOn(apex, serial + (int) leap);
+    }
+    record.write(store, apex);
+    return waits;
+  }
+
+  /** Gives a whole zone this serial, in a step that changes nothing else. */
+  void moveOn(Name apex, int serial) {
+    Draft draft = ledger.draft(apex);
+    if (serial != Serials.of(draft.soa())) {
+      draft.apply(new Delta(Serials.with(draft.soa(), serial), List.of(), List.of()));
+      ledger.commit(draft);
+    }
+  }
+
+  /** Removes an own zone. Its ceiling stays. */
+  public void end(Zone zone) {
+    change(
+        zone.apex(),
+        record -> {
+          // The line of an island that was formed again says nothing of its earlier life.
+          record.line = record.hold == Hold.FORMED_AGAIN ? null : lineOf(zone, record);
+          record.hold = null;
+          Head head = zone.head();
+          record.ending = new Ending(serialOf(zone), head.sequence(), head.digest(), head.epoch());
+        });
+    ledger.remove(zone.apex());
+  }
+
+  /** The apexes of the zones that this island once had. */
+  public List<Name> removed() {
+    List<Name> apexes = new ArrayList<>();
+    ApexSerials.forEach(
+        store,
+        (apex, record) -> {
+          if (record.ending != null) {
+            apexes.add(apex);
+          }
+        });
+    return apexes;
+  }
+
+  /** Whether {@link #removed} has this apex. */
+  public boolean wasRemoved(Name apex) {
+    return ApexSerials.read(store, apex).ending != null;
+  }
+
+  /** For the next origin of an own zone, or of one that was removed. It changes nothing. */
+  public Ceiling handOver(Name apex) {
+    IslandSerials island = IslandSerials.read(state);
+    ApexSerials record = ApexSerials.read(store, apex);
+    Zone zone = own(apex);
+    int serial = zone != null ? serialOf(zone) : lastSerial(apex, record).orElseThrow();
+    Line line = zone != null ? lineOf(zone, record) : lineOfVacant(apex, record);
+    if (line == null) {
+      line = island.unknown.above(serial);
+    }
+    long last = Math.max(line.height(serial), line.floor() - 1);
+    long ceiling = line.ceiling(island.now(state));
+    // A primary's serial may be above the ceiling.
+    return new Ceiling(line.serial(last), Math.max(0, ceiling - last), state.time());
+  }
+
+  /**
+   * This island is the next origin at an apex. If it was ever restored, it may have had the zone in
+   * the life that was lost, so the zone is to begin above the ceiling as it stood at that restore.
+   */
+  public void takeOver(Name apex, Ceiling ceiling) {
+    IslandSerials island = IslandSerials.read(state);
+    Line line = Line.through(ceiling.serial(), ceiling.room(), ceiling.at() + island.lead);
+    Long restoredAt = island.restoredAt;
+    change(
+        apex,
+        record -> {
+          record.line = restoredAt == null ? line : line.withFloor(line.ceiling(restoredAt) + 1);
+          record.inherited = ceiling.serial();
+        });
+  }
+
+  Line lineOf(Zone zone, ApexSerials record) {
+    return record.line != null
+        ? record.line
+        : IslandSerials.read(state).lineOfUnchanged(serialOf(zone));
+  }
+
+  /** The zone at an apex, if it has a serial and that comes from this island or its primary. */
+  @Nullable Zone own(Name apex) {
+    Zone zone = state.zones().snapshot().get(apex);
+    return zone != null && isOwn(zone) ? zone : null;
+  }
+
+  /** Every zone that {@link #own} gives. */
+  List<Zone> ownZones() {
+    return state.zones().snapshot().all().stream().filter(this::isOwn).toList();
+  }
+
+  private boolean isOwn(Zone zone) {
+    return zone.soa() != null
+        && (zone.info().origin().equals(state.island()) || Overrides.areIn(zone));
+  }
+
+  /** Whether an own zone's serials come from a primary. */
+  static boolean isFollowed(Zone zone) {
+    return zone.whole() && zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN;
+  }
+
+  void change(Name apex, Consumer<ApexSerials> change) {
+    ApexSerials record = ApexSerials.read(store, apex);
+    change.accept(record);
+    record.write(store, apex);
+  }
+
+  static int serialOf(Zone zone) {
+    return Serials.of(requireNonNull(zone.soa()));
+  }
+}

@@ -1,0 +1,25 @@
+package interisland.origin.serial;
+
+import interisland.dns.Serials;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a restore or a rebuilding began an own zone.
+ *
+ * @param backup the zone's last serial in the backup, or null if there is none
+ * @param first its first serial in the epoch, or null if it had been removed or was added later
+ */
+record Restored(long epoch, @Nullable Reached backup, @Nullable Integer first) {
+  /** A serial, and the epoch that made it if that is known. */
+  record Reached(int serial, @Nullable Long epoch) {}
+
+  /**
+   * Whether the zone had got this far before its backup was made. A later epoch is past it, however
+   * its serial compares.
+   */
+  boolean hadReached(long madeIn, int serial) {
+    return backup != null
+        && (backup.epoch == null || madeIn <= backup.epoch)
+        && Serials.isAtLeast(backup.serial, serial);
+  }
+}
