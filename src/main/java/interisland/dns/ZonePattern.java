@@ -17,6 +17,11 @@ public record ZonePattern(Name name) {
     return new ZonePattern(Name.of(text));
   }
 
+  /** Every zone below a name. */
+  public static ZonePattern below(Name name) {
+    return name.isRoot() ? ALL : of("*." + name);
+  }
+
   /** The name that every chosen zone is at or below. */
   public Name base() {
     return name.isWildcard() ? name.parent() : name;

@@ -65,8 +65,8 @@ public record Federation(List<Party> parties, List<Contact> contacts, Map<String
     requireSuffix(apex, island);
   }
 
-  /** Refuses a zone unless that island has the longest suffix at or above its apex. */
-  private void requireSuffix(Name apex, String island) {
+  /** The island with the longest suffix at or above the name. */
+  public @Nullable String owner(Name apex) {
     String owner = null;
     int longest = 0;
     for (Party party : parties) {
@@ -77,6 +77,12 @@ public record Federation(List<Party> parties, List<Contact> contacts, Map<String
         }
       }
     }
+    return owner;
+  }
+
+  /** Refuses a zone unless that island has the longest suffix at or above its apex. */
+  private void requireSuffix(Name apex, String island) {
+    String owner = owner(apex);
     if (!island.equals(owner)) {
       throw new Refusal(
           Refusal.Reason.INVALID,

@@ -6,6 +6,7 @@ import interisland.node.admin.FeedRoutes;
 import interisland.node.admin.HealthWatch;
 import interisland.node.admin.NameRoutes;
 import interisland.node.admin.OutsideRoutes;
+import interisland.node.admin.ResumeRoutes;
 import interisland.node.admin.UpstreamRoutes;
 import interisland.node.admin.ZoneRoutes;
 import interisland.node.config.GatewayConfig;
@@ -59,6 +60,7 @@ final class Api {
         new UpdateRoutes(gateway.updater()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
+        new ResumeRoutes(island, gateway.fence()),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access),
         new NameRoutes(island, gateway.fence()),

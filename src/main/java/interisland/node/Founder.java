@@ -15,6 +15,7 @@ import interisland.node.config.SettingsFile;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
 import interisland.node.recovery.FoundingNote;
+import interisland.node.recovery.NewSiteMark;
 import interisland.replication.feed.FeedCommand;
 import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;
@@ -37,8 +38,9 @@ public final class Founder {
    *
    * @param epoch what the island's first node returned; empty on that first node
    * @param leap see {@link Genesis#leap}
+   * @param saidNew whether the operator has said that the island is new, in place of its mark
    */
-  public static long form(NodeConfig config, OptionalLong epoch, int leap) {
+  public static long form(NodeConfig config, OptionalLong epoch, int leap, boolean saidNew) {
     Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now), leap);
     try (RocksDisk disk = disk(config)) {
       List<String> noted = FoundingNote.read(config);
@@ -47,6 +49,9 @@ public final class Founder {
         epoch.ifPresent(given -> FoundingNote.requireFirstTime(config, disk, given));
         if (leap == 0 && !Founding.holdsState(disk)) {
           FoundingNote.requireNoEarlierLife(config, disk, genesis.epoch());
+        }
+        if (leap == 0 && !saidNew && !Founding.holdsState(disk)) {
+          NewSiteMark.require(config);
         }
         Founding.retract(disk);
       } else if (!noted.isEmpty()) {
@@ -60,6 +65,7 @@ public final class Founder {
       }
       genesis.found(disk, Curves.REAL, List.of());
       Founding.assign(disk, config.node());
+      NewSiteMark.useUp(config);
       SettingsFile.formed(config);
     }
     return genesis.epoch();

@@ -91,8 +91,6 @@ public final class GatewayProcess {
         new SettingsWatch(gateway.island(), () -> gateway.cluster().status().voters(), config);
     var _ =
         gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
-    HidingRecord hiding = new HidingRecord(gateway.island(), config.data());
-    var _ = gateway.cluster().joined().thenRunAsync(hiding::start, gateway.island().state().loop());
     var _ =
         gateway
             .cluster()

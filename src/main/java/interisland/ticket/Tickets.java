@@ -216,11 +216,6 @@ public final class Tickets implements StateModule<TicketCommand> {
     return requireNonNull(loaded, "the tickets were neither founded nor loaded");
   }
 
-  /** A secret that never changes after the founding, so that every backup has it. */
-  public static byte[] foundingSecret(Store store) {
-    return settings(store).secret;
-  }
-
   private Settings settings() {
     return settings(replica.store());
   }

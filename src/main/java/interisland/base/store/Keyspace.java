@@ -18,6 +18,7 @@ public enum Keyspace {
   OUTSIDE(11),
   OWN_ZONES(12),
   SHOWN(13),
+  SUFFIXES(14),
   CLOCK(20);
 
   /** A key begins with its keyspace's code and its table's number. */

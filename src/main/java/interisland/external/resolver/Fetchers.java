@@ -69,9 +69,12 @@ public final class Fetchers {
       return;
     }
     for (OutsideZone zone : outside.zones()) {
-      fetchers
-          .computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead))
-          .run();
+      if (!zone.zone().info().barred()) {
+fetchers.computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead)).run();
+} else if (fetchers.containsKey(zone.apex)) {
+stop();
+return;
+}
     }
   }
 

@@ -77,6 +77,11 @@ public final class Refresher implements Notifications {
   /** When each source was last taken whole, if that was in this lead. */
   private final Map<Name, Long> copiedAt = new HashMap<>();
 
+  /** The sources that await `resume`, and the version of the suffixes when they were last due. */
+  private final SequencedSet<Name> barred = new LinkedHashSet<>();
+
+  private long suffixesSeen;
+
   private final HeapShare heap = new HeapShare();
   private final CatalogRounds rounds;
   private final LeaderTask reporting;
@@ -143,10 +148,16 @@ public final class Refresher implements Notifications {
       unreported.clear();
       rounds.abandon();
       copiedAt.clear();
+      barred.clear();
       long now = replica.clock().now();
       if (leadingSince >= 0) {
         upstream.sources().forEach(source -> schedule(source, now));
       }
+    }
+    if (suffixesSeen != upstream.suffixes.version()) {
+      suffixesSeen = upstream.suffixes.version();
+      barred.forEach(upstream::makeDue);
+      barred.clear();
     }
     passOn();
     rounds.review(
@@ -207,6 +218,10 @@ public final class Refresher implements Notifications {
     Source source = upstream.source(apex);
     if (source == null || !source.primary().toString().equals(primary)) {
       copiedAt.remove(apex);
+      return CompletableFuture.completedFuture(Agenda.Next.NEVER);
+    }
+    if (upstream.suffixes.bars(apex)) {
+      barred.add(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     Rr held = upstream.zones.awaitsComparison(apex) ? null : standing(source).soa();

@@ -25,6 +25,7 @@ import interisland.external.xfr.UpstreamCommand.RemoveSecondary;
 import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.external.xfr.UpstreamCommand.Unfollow;
 import interisland.federation.Federation;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -70,6 +71,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    */
   private final MirroredTable<Name, Boolean> doubted;
 
+  final OwnSuffixes suffixes;
   final FollowedZones zones;
   final IgnoredMembers ignored;
   final Departures departures;
@@ -88,7 +90,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       StateContext replica,
       Ledger ledger,
       Supplier<Federation> federation,
+      OwnSuffixes suffixes,
       Consumer<Name> infoChanged) {
+    this.suffixes = suffixes;
     this.replica = replica;
 
     this.federation = federation;
@@ -440,6 +444,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     if (standing == null
         || standing.soa == null
         || isDoubted(apex)
+        || suffixes.bars(apex)
         || Serials.of(standing.soa) != confirmed.serial()) {
       return;
     }
@@ -484,7 +489,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   }
 
   private void requireCurrent(Source source) {
-    if (!source.equals(sources.get(source.apex()))) {
+    if (!source.equals(sources.get(source.apex())) || suffixes.bars(source.apex())) {
       throw FollowedZones.overtaken();
     }
   }

@@ -68,7 +68,16 @@ public final class FeedRoutes implements RouteGroup {
       throws IOException {
     boolean changed = orders.give(command.apply(Orders.patterns(call)));
     call.json(
-        200, Map.of("changed", changed, "hidden", orders.read(island.feeds()::status).hidden()));
+        200,
+        orders.read(
+            () ->
+                Map.of(
+                    "changed",
+                    changed,
+                    "hidden",
+                    island.feeds().status().hidden(),
+                    "closed",
+                    island.suffixes().closed())));
   }
 
   private void refill(Call call) throws IOException {

@@ -7,7 +7,6 @@ import interisland.base.store.Store;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.FiledVersions;
@@ -105,10 +104,10 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
                   + " and put what is missing into an export made there")
               .formatted(apex, heir));
     }
-    return LapsedZones.has(orders.replica().store(), apex)
+    return zone.info().barred()
         ? Optional.of(
             apex
-                + " had moved away before this island was restored, and the other island may lack some of it. First `zone export` it")
+                + " is held back since this island was restored, and no other island may have all of it. First `zone export` it")
         : Optional.empty();
   }
 
@@ -118,12 +117,14 @@ record FileGuard(Orders orders, Ledger ledger, FiledVersions filed) {
         .filter(island -> !island.equals(zone.info().origin()));
   }
 
-  /** Whether a restore holds back this zone, and it has moved, so its last version is wanted. */
+  /**
+   * Whether a restore holds back this zone, and it may have moved, so its last version is wanted.
+   */
   boolean isRestoredInAMove(Zone zone) {
     return orders.read(
         () -> {
           Store store = orders.replica().store();
-          return LapsedZones.has(store, zone.apex())
+          return (zone.info().barred() && zone.info().origin().equals(orders.replica().island()))
               || (SignerWaits.has(store, zone.apex()) && heir(zone).isPresent());
         });
   }

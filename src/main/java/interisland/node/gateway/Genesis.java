@@ -114,6 +114,9 @@ public record Genesis(
                                   zone.built(), Restoration.serial(zone.built()) + leap),
                           new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
                           epoch));
+          if (leap != 0) {
+            made.suffixes().pause();
+          }
           if (seededWith.isEmpty()) {
             made.feeds().found(replicate);
           } else {

@@ -8,6 +8,7 @@ import interisland.external.resolver.Outside;
 import interisland.external.xfr.Upstream;
 import interisland.federation.trust.Curves;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Feeds;
@@ -22,6 +23,7 @@ public record Island(
     IslandState state,
     Directory directory,
     Ledger ledger,
+    OwnSuffixes suffixes,
     UpdateSubject updates,
     StreamTransport transport,
     Feeds feeds,
@@ -40,10 +42,10 @@ public record Island(
         state.add(
             new StreamTransport(
                 state, directory::federation, directory::routes, directory::keyring));
-    Feeds feeds =
-        new Feeds(state, ledger, transport, directory, () -> Tickets.foundingSecret(state.store()));
+    OwnSuffixes suffixes = state.add(new OwnSuffixes(state, ledger, directory::federation));
+    Feeds feeds = new Feeds(state, ledger, transport, directory, suffixes);
     Upstream upstream =
-        state.add(new Upstream(state, ledger, directory::federation, feeds::infoChanged));
+        state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(transport.notices());
@@ -60,9 +62,9 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
-    state.add(new SerialGuard(state, ledger, feeds::released));
+    state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
     return new Island(
-        state, directory, ledger, updates, transport, feeds, partials, tickets, upstream, outside,
-        ownZones);
+        state, directory, ledger, suffixes, updates, transport, feeds, partials, tickets, upstream,
+        outside, ownZones);
   }
 }

@@ -14,7 +14,6 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
-import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.RestoredSerials.Reached;
 import interisland.origin.serial.ReusedSerials;
@@ -22,7 +21,6 @@ import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
 import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
-import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
@@ -135,6 +133,7 @@ public record Restoration(
               check(state);
               state.found(epoch, time);
               made.feeds().restoring();
+              made.suffixes().pause();
               Endings endings = new Endings(state, made.ledger());
               for (Name apex : endings.removed()) {
                 RestoredSerials.note(
@@ -157,7 +156,7 @@ public record Restoration(
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()
-                  .filter(zone -> zone.info().withheld())
+                  .filter(zone -> zone.info().behind())
                   .forEach(withheld::add);
               return digest(state);
             });
@@ -206,12 +205,6 @@ public record Restoration(
     made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
     RestoredSerials.note(
         made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
-    Claim claim = made.state().zones().snapshot().claim(zone.apex());
-    if (claim == null
-        || !claim.island().equals(island)
-        || LapsedZones.has(made.state().store(), zone.apex())) {
-      LapsedZones.hold(made.state(), zone.apex());
-    }
     return new Renewed(zone.apex(), serial(zone), next);
   }
 

@@ -61,7 +61,7 @@ public final class FoundingNote {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("%s was founded before, in the epoch %s, and clients may have seen later serials than its zone files have."
-                  + " If other gateways of the island run, start it with an empty data folder. Otherwise restore a backup, or form it with --rebuilt. If the island never served, delete %s")
+                  + " If other gateways of the island run, start it with an empty data folder. Otherwise restore a backup, or form it with --rebuilt. If the island never served, delete %s and give --new")
               .formatted(config.node(), epochs.getLast(), file(config)));
     }
   }
@@ -93,6 +93,7 @@ public final class FoundingNote {
    * lab is founded without notes and keeps none, so that its islands can be formed again at will.
    */
   public static void running(NodeConfig config, long epoch) {
+    NewSiteMark.useUp(config);
     if (!(config.clock() instanceof LabClock) && !read(config).contains(Long.toString(epoch))) {
       append(config, epoch);
     }

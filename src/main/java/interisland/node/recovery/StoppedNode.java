@@ -140,6 +140,7 @@ public final class StoppedNode implements AutoCloseable {
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
     Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL);
     Founding.assign(disk, config.node());
+    NewSiteMark.useUp(config);
     return new Renewal(later, outcome);
   }
 

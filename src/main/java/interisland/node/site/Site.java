@@ -7,6 +7,7 @@ import interisland.federation.Federation;
 import interisland.node.config.Addresses;
 import interisland.node.config.FederationFile;
 import interisland.node.config.ZoneSource;
+import interisland.node.recovery.NewSiteMark;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetAddress;
@@ -72,6 +73,7 @@ public record Site(
       open.put(nodeNames().get(i) + ".toml", nodeFile(i, folder).toToml());
     }
     if (!isRelay) {
+      nodeNames().forEach(node -> open.put(NewSiteMark.fileName(node), NewSiteMark.text()));
       secret.put(TOKEN, operator.token() + "\n");
       secret.put("operator.key", operator.keyFile());
       if (zones.isEmpty()) {

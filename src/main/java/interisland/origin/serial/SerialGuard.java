@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,23 +37,29 @@ import org.jspecify.annotations.Nullable;
 public final class SerialGuard implements StateModule<Rewind> {
   private static final String ALARM = "older-serial";
   private static final String HELD_BACK_ALARM = "formed-again";
-  private static final String LAPSED_ALARM = "moved-before-restore";
+
   private static final String SIGNER_ALARM = "awaits-signer";
 
   private final StateContext replica;
+  private final Predicate<Name> barsOwn;
   private final Consumer<Name> released;
   private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
   private final NavigableSet<Name> heldBack = new TreeSet<>();
   private final NavigableSet<Name> awaitingSigner = new TreeSet<>();
-  private final NavigableSet<Name> lapsed = new TreeSet<>();
+
   private final Set<String> alarmsDue = new TreeSet<>();
   private Set<Name> changed = new HashSet<>();
 
   /** The zones as the last log entry left them. */
   private Zones before;
 
-  /** {@code released} hears of each barred or own zone that is shown again. */
-  public SerialGuard(StateContext replica, Ledger ledger, Consumer<Name> released) {
+  /**
+   * @param barsOwn whether an own zone must be barred
+   * @param released hears of each barred or own zone that is shown again
+   */
+  public SerialGuard(
+      StateContext replica, Ledger ledger, Predicate<Name> barsOwn, Consumer<Name> released) {
+    this.barsOwn = barsOwn;
     this.replica = replica;
     this.released = released;
     before = replica.zones().snapshot();
@@ -109,7 +116,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public Object apply(Rewind rewind) {
     List<Name> freed =
-        Stream.concat(barredByOrigin.values().stream(), Stream.of(heldBack, awaitingSigner, lapsed))
+        Stream.concat(barredByOrigin.values().stream(), Stream.of(heldBack, awaitingSigner))
             .flatMap(Set::stream)
             .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))
             .toList();
@@ -133,7 +140,7 @@ public final class SerialGuard implements StateModule<Rewind> {
     barredByOrigin.clear();
     heldBack.clear();
     awaitingSigner.clear();
-    lapsed.clear();
+
     before.all().forEach(zone -> index(zone, true));
     showAlarms();
   }
@@ -141,7 +148,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public void finishEntry() {
     awaitingSigner.stream().filter(changed::contains).forEach(this::endWaitIfSigned);
-    changed.stream().filter(lapsed::contains).sorted().forEach(this::endLapseIfOver);
+
     Zones now = replica.zones().snapshot();
     if (!changed.isEmpty()) {
       List<Name> shownAgain = new ArrayList<>();
@@ -176,18 +183,12 @@ public final class SerialGuard implements StateModule<Rewind> {
     }
   }
 
-  private void endLapseIfOver(Name apex) {
-    Zone zone = replica.zones().snapshot().get(apex);
-    if (zone == null || !isHeldBack(replica.island(), zone)) {
-      LapsedZones.end(replica.store(), apex);
-    }
-  }
-
   /** Returns whether the zone is shown again, and nobody else will say so. */
   private boolean judge(Name apex, @Nullable Zone old, @Nullable Zone zone) {
     LastShown justNow = LastShown.of(old);
     LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
-    boolean barred = zone != null && last != null && mustBar(zone, last);
+    boolean barred =
+        zone != null && (isOwn(zone) ? barsOwn.test(apex) : last != null && mustBar(zone, last));
     boolean unbarred = zone != null && zone.info().barred() && !barred;
     if (zone != null && zone.info().barred() != barred) {
       replica.zones().bar(apex, barred);
@@ -204,10 +205,10 @@ public final class SerialGuard implements StateModule<Rewind> {
     return unbarred || (old != null && old.info().withheld() && isOwn(zone));
   }
 
-  /** An own zone is never barred: it is given a later serial, or is not taken. */
+  /** For a replica. An own zone is given a later serial, or is not taken. */
   private boolean mustBar(Zone zone, LastShown last) {
     Rr soa = zone.soa();
-    if (soa == null || isOwn(zone) || Serials.isAtLeast(Serials.of(soa), last.serial())) {
+    if (soa == null || Serials.isAtLeast(Serials.of(soa), last.serial())) {
       return false;
     }
     return zone.info().barred() || !(zone.info().behind() || last.leadsTo(zone));
@@ -221,15 +222,12 @@ public final class SerialGuard implements StateModule<Rewind> {
     if (zone != null && isHeldBack(replica.island(), zone)) {
       heldBack.remove(zone.apex());
       awaitingSigner.remove(zone.apex());
-      lapsed.remove(zone.apex());
-      if (present && LapsedZones.has(replica.store(), zone.apex())) {
-        lapsed.add(zone.apex());
-      } else if (present) {
+      if (present) {
         (SignerWaits.has(replica.store(), zone.apex()) ? awaitingSigner : heldBack)
             .add(zone.apex());
       }
     }
-    if (zone != null && zone.info().barred()) {
+    if (zone != null && zone.info().barred() && !isOwn(zone)) {
       Set<Name> zones = barredByOrigin.computeIfAbsent(zone.info().origin(), _ -> new TreeSet<>());
       var _ = present ? zones.add(zone.apex()) : zones.remove(zone.apex());
       alarmsDue.add(zone.info().origin());
@@ -259,19 +257,6 @@ public final class SerialGuard implements StateModule<Rewind> {
                       + " `zone load` each, signed with a serial above any that was served, with --force if more than its signatures differ."
                       + " `interisland rewind %2$s` shows one as it is")
                   .formatted(awaitingSigner.size(), awaitingSigner.first()));
-    }
-    if (lapsed.isEmpty()) {
-      replica.alarms().clear(LAPSED_ALARM, replica.island());
-    } else {
-      replica
-          .alarms()
-          .raise(
-              LAPSED_ALARM,
-              replica.island(),
-              ("%d zone(s), among them %s, moved away before this island was restored, so their names miss."
-                      + " `zone remove` each once its new island has it. If its suffix has come back, then `zone add` that island's export."
-                      + " `interisland rewind %2$s` shows one as it is, which is right if no other island ever had it")
-                  .formatted(lapsed.size(), lapsed.first()));
     }
     if (heldBack.isEmpty()) {
       replica.alarms().clear(HELD_BACK_ALARM, replica.island());

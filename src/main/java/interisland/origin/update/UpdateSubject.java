@@ -9,9 +9,9 @@ import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.serial.SignerWaits;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -191,14 +191,15 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
           "the zone " + apex + " belongs to the island " + origin + "; update it there");
     }
     checkNotMoved(zones, apex, origin);
+    if (zone.info().barred()) {
+      throw OwnSuffixes.refusal(apex);
+    }
     if (SerialGuard.isHeldBack(origin, zone) && !SignerWaits.has(replica.store(), apex)) {
-      String cause =
-          LapsedZones.has(replica.store(), apex)
-              ? "it moved away before this island was restored"
-              : "this island was formed again";
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the zone " + apex + " is held back, as " + cause + "; see `interisland status`");
+          "the zone "
+              + apex
+              + " is held back, as this island was formed again; see `interisland status`");
     }
     if (followsPrimary.test(apex)) {
       throw new Refusal(

@@ -197,7 +197,7 @@ public final class Endings {
             Serials.of(requireNonNull(zone.soa())),
             zone.head().sequence(),
             zone.head().digest(),
-            zone.info().behind() ? Math.min(0, leapt) : leapt,
+            zone.info().withheld() ? Math.min(0, leapt) : leapt,
             zone.head().epoch());
     replica.store().put(key(zone.apex()), Cbor.encode(ending));
     new FiledVersions(replica).forget(zone.apex());

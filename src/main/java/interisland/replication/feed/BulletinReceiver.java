@@ -210,6 +210,7 @@ final class BulletinReceiver {
 
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
+      state.hideOrders = list.bulletin.hideOrders();
       state.nextZoneId = list.bulletin.nextZoneId();
       compare(feed, list.bulletin.numberings(), sameEpoch);
       new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
@@ -221,7 +222,7 @@ final class BulletinReceiver {
       state.offeredEpoch = told.epoch();
       state.unoffered =
           feed.catalog.all().stream()
-              .filter(listing -> list.get(listing.apex()) == null)
+              .filter(listing -> !list.hasZone(listing.apex()))
               .map(Listing::id)
               .toList();
     }

@@ -12,14 +12,12 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
-import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Zone;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -152,41 +150,17 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean remnantsDue;
 
-    /** The origin's latest note of what it hides. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    Control.@Nullable Note note;
-
-    /** The last note that was held of each of its other epochs, newest first. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    List<Control.Note> earlierNotes = new ArrayList<>();
-
-    /** Of our own feed: the start of a hash of each note of an earlier epoch that came back. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<Long> notesReturned = new TreeSet<>();
-
-    /** Whether the origin may have been restored, and is yet to be sent its notes. */
+    /** How often the origin has changed what it hides, as of its last heartbeat. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean owesNote;
+    long hideOrders;
 
     /** How far the origin's clock was ahead at its last heartbeat, at least. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long aheadMs;
 
-    /** Of our own feed: whether nothing may leave, as a restore may have lost an order to hide. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean inDoubt;
-
     /** Our zones whose records {@link Vetting} keeps from leaving. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> unvetted = new TreeSet<>();
-
-    /** The islands whose word is awaited for that. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<String> witnesses = new TreeSet<>();
-
-    /** Those of them that have been asked for it. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<String> witnessesAsked = new TreeSet<>();
 
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)

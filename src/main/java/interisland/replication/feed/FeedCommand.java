@@ -25,11 +25,8 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Keeps our zones that these patterns choose, now or later, from other islands. Format 2. */
   record Hide(List<ZonePattern> patterns) implements FeedCommand {}
 
-  /** Withdraws patterns that were hidden. Format 2. */
+  /** Opens closed suffixes, and withdraws the other patterns from those that are hidden. */
   record Publish(List<ZonePattern> patterns) implements FeedCommand {}
-
-  /** Hides what a sealed note of this island hid, unless it was published since. Format 4. */
-  record Recall(byte[] note) implements FeedCommand {}
 
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}

@@ -172,7 +172,7 @@ final class FeedFounding {
     long now = context.replica().time();
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
-    Hiding.doubt(registry.own());
+
     registry.own().state.outrunBy.clear();
     registry.settings.serialsHeard = new TreeSet<>();
     for (Feed feed : registry.all()) {

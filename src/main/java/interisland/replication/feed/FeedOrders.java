@@ -83,8 +83,8 @@ final class FeedOrders {
   void dismiss(String island) {
     List<Feed> feeds =
         registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
-    boolean awaited = registry.get().own().state.witnesses.remove(island);
-    if (feeds.isEmpty() && !awaited) {
+
+    if (feeds.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           island + " takes no feed from this island: dismiss it at its upstream");

@@ -87,7 +87,7 @@ final class FeedSender {
     if (feed.state.intake != null) {
       return; // the list is not that of any heartbeat
     }
-    if (feed.state.inDoubt) {
+    if (feed.own && context.suffixes().isSilent()) {
       return;
     }
     List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
@@ -181,6 +181,7 @@ final class FeedSender {
     }
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
+    long hideOrders = feed.state.hideOrders;
     long nextZoneId = feed.state.nextZoneId;
     Numberings numberings =
         complete || feed.catalog.isReshapedAfter(listSent) ? feed.numberings() : Numberings.NONE;
@@ -199,6 +200,7 @@ final class FeedSender {
               complete,
               entries,
               delisted,
+              hideOrders,
               nextZoneId,
               numberings,
               ceded);

@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,16 +57,13 @@ public final class Feeds implements StateModule<FeedCommand> {
   private @Nullable Registry loaded;
   private long checksToMeasure = CHECKS_A_MEASURE;
 
-  /**
-   * @param secret one that the island has had since its founding
-   */
   public Feeds(
       StateContext replica,
       Ledger ledger,
       Transport transport,
       Directory directory,
-      Supplier<byte[]> secret) {
-    context = new Context(replica, ledger, transport, directory);
+      OwnSuffixes suffixes) {
+    context = new Context(replica, ledger, transport, directory, suffixes);
     serving = new Serving(context, () -> registry().topology());
     replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
     heartbeats =
@@ -83,7 +80,6 @@ public final class Feeds implements StateModule<FeedCommand> {
             context,
             this::registry,
             publisher,
-            secret,
             apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
     receiver = new FeedReceiver(context, replicas, bulletins);
@@ -298,6 +294,16 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().isHidden(apex);
   }
 
+  /** Whether nothing at this name may leave the island for now. */
+  public boolean isClosed(Name name) {
+    return context.suffixes().isClosed(name);
+  }
+
+  /** Changes whenever {@link #isClosed} may have, for any name. */
+  public long closedVersion() {
+    return context.suffixes().version();
+  }
+
   /** Whether a hidden pattern is this very name, which is then taken for the apex of a zone. */
   public boolean isHiddenByName(Name apex) {
     return !apex.isWildcard()
@@ -305,13 +311,10 @@ public final class Feeds implements StateModule<FeedCommand> {
             || registry().settings.hiddenBeyond.contains(apex));
   }
 
-  /**
-   * Whether an own zone may not leave yet, as a restore or a move may have lost an order to hide
-   * it.
-   */
+  /** Whether an own zone may not leave yet, as a move may have lost an order to hide it. */
   public boolean isHidingInDoubt(Name apex) {
     Feed own = registry().feeds.get(context.island());
-    return own != null && (own.state.inDoubt || own.state.unvetted.contains(apex));
+    return own != null && own.state.unvetted.contains(apex);
   }
 
   /**
@@ -324,12 +327,6 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
   public boolean wasPublished(ZonePattern pattern) {
     return registry().settings.published.containsKey(pattern.toString());
-  }
-
-  /** The hidden patterns, sealed for {@link FeedCommand.Recall}. Empty if none were ever noted. */
-  public byte[] hidingNote() {
-    Feed own = registry().feeds.get(context.island());
-    return own == null || own.state.note == null ? new byte[0] : own.state.note.sealed();
   }
 
   /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
@@ -434,6 +431,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   @Override
   public Object apply(FeedCommand command) {
     // An earlier command of this entry may have replaced a zone that this one has by number.
+    hiding.followSuffixes();
     publisher.finishEntry(registry().own());
     switch (command) {
       case FeedCommand.Subscribe subscribe -> {
@@ -444,11 +442,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         return hiding.announce(orders.hide(patterns));
       }
       case FeedCommand.Publish(var patterns) -> {
-        boolean shown = hiding.announce(orders.publish(patterns));
-        return hiding.vouchFor(patterns) || shown;
-      }
-      case FeedCommand.Recall(byte[] note) -> {
-        return hiding.recall(note);
+        List<ZonePattern> hidden =
+            patterns.stream().filter(each -> !hiding.isClosedSuffix(each)).toList();
+        boolean shown = hiding.announce(orders.publish(hidden));
+        boolean vouched = hiding.vouchFor(hidden);
+        return hiding.open(patterns) || vouched || shown;
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt(String origin) -> {
@@ -462,11 +460,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         listeners.forEach(listener -> listener.servedStale(origin, time));
       }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
-      case FeedCommand.Report(String origin) -> {
-        Feed feed = registry().follow(origin);
-        hiding.deliver(feed); // ahead of any opening
-        reporter.report(feed);
-      }
+      case FeedCommand.Report(String origin) -> reporter.report(registry().follow(origin));
       case FeedCommand.ClearRemnants(String origin) ->
           new Remnants(context, replicas).clear(registry().follow(origin));
       case FeedCommand.Resume resume ->
@@ -498,13 +492,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
     hiding.followMoves();
+    hiding.followSuffixes();
     // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
     publisher.finishEntry(registry().own());
-    if (hiding.endDoubt()) {
-      registry().own().catalog.all().forEach(listing -> released(listing.apex()));
-    }
     for (Feed feed : registry().takeChanged()) {
-      hiding.deliver(feed);
+
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Remnants(context, replicas).review(feed);
       leader.wake(feed);

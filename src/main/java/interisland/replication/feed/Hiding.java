@@ -1,29 +1,26 @@
 package interisland.replication.feed;
 
-import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
-import interisland.replication.feed.wire.HidingNote;
 import interisland.zone.Zone;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Follows up changes to the hidden patterns, and keeps them through a restore. From format 4, every
- * island that follows our feed holds our latest {@link HidingNote} of each epoch, and sends them
- * back when it hears that we were restored. Until the first of them is heard, no own zone leaves
- * the island. It runs only while a command is applied.
+ * Follows up changes to what may leave the island: its hidden patterns, and its closed suffixes. It
+ * runs only while a command is applied.
  */
 final class Hiding {
   /**
@@ -34,23 +31,19 @@ final class Hiding {
   private final Context context;
   private final Supplier<Registry> registry;
   private final Publisher publisher;
-  private final Supplier<byte[]> secret;
+
   private final Consumer<Name> changed;
 
   /**
-   * @param secret one that all the island's backups have
    * @param changed hears of each own zone that is hidden or published, or no longer held back
    */
   Hiding(
-      Context context,
-      Supplier<Registry> registry,
-      Publisher publisher,
-      Supplier<byte[]> secret,
-      Consumer<Name> changed) {
+      Context context, Supplier<Registry> registry, Publisher publisher, Consumer<Name> changed) {
+
     this.context = context;
     this.registry = registry;
     this.publisher = publisher;
-    this.secret = secret;
+
     this.changed = changed;
   }
 
@@ -68,7 +61,7 @@ final class Hiding {
     publisher.finishEntry(own);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs) {
-      note(before);
+      record(before);
       announceAbsent(old);
     }
     return differs;
@@ -102,72 +95,76 @@ final class Hiding {
         .forEach(changed);
   }
 
-  /** Writes a new note, and remembers what has been published, so that no older note hides it. */
-  void note(List<ZonePattern> before) {
+  /** Remembers what has been published, and tells the islands that keep a zone which we forgot. */
+  private void record(List<ZonePattern> before) {
     Registry.Settings settings = registry.get().settings;
-    Feed.State state = registry.get().own().state;
-    long time = Math.max(context.replica().time(), state.note == null ? 0 : state.note.time() + 1);
     SortedMap<String, Long> published = settings.published;
-    before.forEach(pattern -> published.put(pattern.toString(), time));
+    before.forEach(pattern -> published.put(pattern.toString(), context.replica().time()));
     settings.hidden.forEach(pattern -> published.remove(pattern.toString()));
     while (published.size() > Choice.MAX_PATTERNS) {
       published.remove(
           Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    state.note =
-        new Control.Note(
-            context.replica().epoch(),
-            time,
-            new HidingNote(time, settings.hidden, published).seal(secret.get()));
+    Feed own = registry.get().own();
+    own.state.hideOrders++;
+    publisher.beat(own);
+  }
+
+  /** The patterns that hide anything at or below a suffix, cut down to it. */
+  List<ZonePattern> patternsWithin(Name suffix) {
+    List<ZonePattern> within = new ArrayList<>();
+    for (ZonePattern pattern : registry.get().settings.hidden) {
+      if (pattern.base().isWithin(suffix)) {
+        within.add(pattern);
+      } else if (pattern.matches(suffix)) {
+        within.add(new ZonePattern(suffix));
+        within.add(ZonePattern.below(suffix));
+      }
+    }
+    return new Choice(within).patterns();
   }
 
   /**
-   * Hides what a note of ours hid, unless we or another recalled note published it since. Says
-   * whether anything was hidden. No note publishes what is hidden now.
+   * Hides what a suffix's last island did. Returns false, and does nothing, if that is too many.
    */
-  boolean recall(byte[] sealed) {
-    HidingNote note = HidingNote.open(sealed, secret.get()).orElse(null);
-    if (note == null) {
-      return false;
-    }
-    Registry.Settings settings = registry.get().settings;
-    List<ZonePattern> before = settings.hidden;
-    Map<String, Long> known = Map.copyOf(settings.published);
-    note.published().forEach((pattern, time) -> settings.published.merge(pattern, time, Math::max));
-    before.forEach(pattern -> settings.published.remove(pattern.toString()));
-    Stream<ZonePattern> recalled =
-        note.patterns().stream()
-            .filter(each -> settings.published.getOrDefault(each.toString(), 0L) < note.time());
-    List<ZonePattern> after =
-        new Choice(Stream.concat(before.stream(), recalled).toList()).patterns();
-    // Those that hold that note take only a later one, whatever our clock says.
-    Feed.State state = registry.get().own().state;
-    if (state.note == null || state.note.time() < note.time()) {
-      state.note = new Control.Note(context.replica().epoch(), note.time(), sealed);
-      note(before);
-    } else if (!known.equals(settings.published)) {
-      note(before);
-    }
-    if (after.equals(before)) {
+  boolean inherit(List<ZonePattern> patterns) {
+    List<ZonePattern> before = registry.get().settings.hidden;
+    List<ZonePattern> after = Stream.concat(before.stream(), patterns.stream()).distinct().toList();
+    if (after.size() > Choice.MAX_PATTERNS) {
       return false;
     }
     registry.get().hide(after);
-    return announce(before);
+    var _ = announce(before);
+    return true;
   }
 
-  /**
-   * A note of an earlier epoch comes back at every opening. It counts once, since it can outlast
-   * our record of what was published after it.
-   */
-  void returned(Control.Note note) {
-    byte[] sealed = note.sealed();
-    boolean earlier =
-        note.epoch() != context.replica().epoch()
-            && HidingNote.open(sealed, secret.get()).isPresent();
-    long check = ByteBuffer.wrap(Sha256.of(sealed)).getLong();
-    if (!earlier || registry.get().own().state.notesReturned.add(check)) {
-      var _ = recall(sealed);
+  /** An order to publish only opens such a suffix, even if a hidden pattern has the same name. */
+  boolean isClosedSuffix(ZonePattern pattern) {
+    return context.suffixes().closed().contains(pattern.name());
+  }
+
+  /** Opens the closed suffixes among the patterns, and says whether there were any. */
+  boolean open(List<ZonePattern> patterns) {
+    List<ZonePattern> closed = patterns.stream().filter(this::isClosedSuffix).toList();
+    closed.forEach(suffix -> context.suffixes().open(suffix.name()));
+    return !closed.isEmpty();
+  }
+
+  /** Brings the list and the replies in step, once suffixes have been opened or closed. */
+  void followSuffixes() {
+    Registry.Settings settings = registry.get().settings;
+    if (settings.suffixesFollowed == context.suffixes().version()) {
+      return;
     }
+    settings.suffixesFollowed = context.suffixes().version();
+    Feed own = registry.get().own();
+    SortedSet<Name> apexes = new TreeSet<>(context.suffixes().all());
+    apexes.addAll(context.suffixes().awaiting());
+    own.catalog.all().forEach(listing -> apexes.add(listing.apex()));
+    context.editor().snapshot().all().stream()
+        .filter(zone -> zone.info().origin().equals(context.island()))
+        .forEach(zone -> apexes.add(zone.apex()));
+    apexes.stream().filter(apex -> publisher.isMislisted(own, apex)).forEach(this::follow);
   }
 
   /** Hides the zones that have moved here and were hidden. */
@@ -221,104 +218,10 @@ final class Hiding {
       follow(pattern.name());
     }
     if (!beyond.isEmpty()) {
-      note(beyond);
+      record(beyond);
     }
     List<Name> freed = registry.get().vetting.release(new Choice(patterns)::matches);
     freed.forEach(this::follow);
     return !freed.isEmpty() || !beyond.isEmpty();
-  }
-
-  /** At a restore. The backup may be older than an order to hide, of which these islands know. */
-  static void doubt(Feed own) {
-    own.state.witnesses.addAll(own.subscribers.keySet());
-    own.state.witnessesAsked.clear();
-    own.state.inDoubt = !own.state.witnesses.isEmpty();
-  }
-
-  /** An island that opens a session has already returned its note, if it had one. */
-  static void opened(Feed own, String island, boolean knewEarlierEpoch) {
-    own.state.witnesses.remove(island);
-    if (knewEarlierEpoch) {
-      own.state.witnesses.clear();
-    }
-  }
-
-  /** Answers a restored origin, at which we open no session if we follow it through a hub. */
-  void testify(String origin, Control.Recall recall) {
-    Feed feed = registry.get().find(origin);
-    if (feed != null && !feed.own) {
-      giveBack(feed);
-      context.send(origin, new Control(origin, 0, new Control.Recalled(recall.epoch())));
-    }
-  }
-
-  /** An answer to an earlier restore says nothing of what was hidden since. */
-  void testified(String island, Control.Recalled answer) {
-    if (answer.epoch() == context.replica().epoch()) {
-      registry.get().own().state.witnesses.remove(island);
-    }
-  }
-
-  /** The newest goes first, as it may have published what an earlier one hides. */
-  private void giveBack(Feed feed) {
-    Stream.concat(Stream.ofNullable(feed.state.note), feed.state.earlierNotes.stream())
-        .forEach(note -> context.send(feed.origin, new Control(feed.origin, 0, note)));
-  }
-
-  /** Asks the witnesses, ends the doubt if none is awaited any more, and says whether it has. */
-  boolean endDoubt() {
-    Feed.State state = registry.get().own().state;
-    if (!state.inDoubt) {
-      return false;
-    }
-    state.witnesses.removeIf(island -> !registry.get().topology().isIsland(island));
-    state.witnessesAsked.retainAll(state.witnesses);
-    for (String island : state.witnesses) {
-      if (state.witnessesAsked.add(island)) {
-        Control.Body question = new Control.Recall(context.replica().epoch());
-        context.send(island, new Control(context.island(), 0, question));
-      }
-    }
-    state.inDoubt = !state.witnesses.isEmpty();
-    return !state.inDoubt;
-  }
-
-  /**
-   * Keeps an origin's note that the upstream has sent. A restored origin may have written it
-   * without the orders of the note before, so that one is kept too. Behind a hub it goes back at
-   * once, as the origin asks only the subscribers that its backup names.
-   */
-  void hold(Feed feed, Control.Note note) {
-    Control.Note held = feed.state.note;
-    if (held != null && note.time() <= held.time()) {
-      return;
-    }
-    feed.state.note = note;
-    if (held != null && held.epoch() != note.epoch()) {
-      feed.state.earlierNotes.removeIf(earlier -> earlier.epoch() == held.epoch());
-      feed.state.earlierNotes.addFirst(held);
-      if (!feed.origin.equals(feed.state.upstream)) {
-        giveBack(feed);
-      }
-    }
-  }
-
-  /** Sends the feed's note to those that lack it, and read it. */
-  void deliver(Feed feed) {
-    Control.Note note = feed.state.note;
-    if (note == null) {
-      return;
-    }
-    if (feed.state.owesNote) {
-      feed.state.owesNote = false;
-      giveBack(feed);
-    }
-    for (FeedSubscriber subscriber : feed.subscribers.values()) {
-      FeedSubscriber.State state = subscriber.state;
-      if (state.noteSent != note.time() && !state.suspended && subscriber.readsFormat4(context)) {
-        state.noteSent = note.time();
-        context.send(subscriber.island, new Control(feed.origin, state.session, note));
-      }
-    }
   }
 }

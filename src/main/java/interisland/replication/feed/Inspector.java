@@ -243,13 +243,6 @@ final class Inspector {
       }
       checkStopped(feed, now);
       state.outrunBy.forEach(island -> raiseRolledBack(context, island));
-      if (state.inDoubt) {
-        now.put(
-            new Key("hiding-unknown", feed.origin),
-            "this island was restored, and sends none of its zones until it hears from one of "
-                + state.witnesses
-                + " what it hid after the backup. To go on without them, repeat any later `interisland hide`, and `interisland dismiss` each");
-      }
       if (!state.unvetted.isEmpty()) {
         now.put(
             new Key("hiding-unheard", feed.origin),

@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.dns.Name;
-import interisland.origin.serial.LapsedZones;
+import interisland.origin.serial.RestoredSerials;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Claim;
@@ -93,8 +93,11 @@ final class Moves {
   private void holdLapsed(NavigableSet<Name> before) {
     for (Name apex : ceded) {
       long ordered = orderedAt(apex);
-      if (!before.contains(apex) && ordered != 0 && ordered <= registry.settings.restoredAt) {
-        LapsedZones.hold(context.replica(), apex);
+      if (!before.contains(apex)
+          && ordered != 0
+          && ordered <= registry.settings.restoredAt
+          && RestoredSerials.of(context.replica(), apex).first() != null) {
+        context.suffixes().outdated(apex);
       }
     }
   }

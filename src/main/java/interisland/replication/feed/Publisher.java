@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
@@ -25,7 +26,10 @@ final class Publisher {
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  /** Hidden and held zones that changed in it. No subscriber will ever release their history. */
+  /**
+   * Hidden, closed and held zones that changed in it. No subscriber will ever release their
+   * history.
+   */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;
@@ -57,13 +61,38 @@ final class Publisher {
 
   void replaced(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
-    boolean staysMarked =
-        listing != null
-            && listing.hasMoved()
-            && (held.test(apex) || (marked.test(apex) && ownZone(apex) == null));
-    if (!staysMarked && (listing != null || ownZone(apex) != null)) {
+    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex, listing);
+    if (!staysMarked && (listing != null || ownZone(apex) != null || closes(apex))) {
       replaced.add(apex);
     }
+  }
+
+  /** Whether the list has a zone or a mark at the apex, or lacks one, against what is due. */
+  boolean isMislisted(Feed own, Name apex) {
+    Listing listing = own.catalog.get(apex);
+    return listing == null
+        ? ownZone(apex) != null || closes(apex)
+        : listing.hasMoved() ? !needsMark(apex, listing) : ownZone(apex) == null;
+  }
+
+  private boolean needsMark(Name apex, @Nullable Listing old) {
+    return ownZone(apex) != null
+        ? held.test(apex)
+        : closes(apex) || (old != null && marked.test(apex));
+  }
+
+  /**
+   * Whether a mark at this name stands for all that is closed below it. Other islands would
+   * otherwise deny those names, or answer them from the zone above.
+   */
+  boolean closes(Name apex) {
+    OwnSuffixes suffixes = context.suffixes();
+    return suffixes.isClosed(apex)
+        && (suffixes.all().contains(apex)
+            || (suffixes.bars(apex)
+                && !suffixes.isClosed(apex.parent())
+                && !hidden.test(apex)
+                && context.island().equals(context.directory().federation().owner(apex))));
   }
 
   void changed(Feed own, Name apex) {
@@ -71,7 +100,9 @@ final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
-    } else if (hidden.test(apex) || (listing != null && held.test(apex))) {
+    } else if (hidden.test(apex)
+        || context.suffixes().isClosed(apex)
+        || (listing != null && held.test(apex))) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
@@ -125,8 +156,10 @@ final class Publisher {
       if (zone != null) {
         Listing now = listing(++own.state.lastZoneId, zone);
         listed.add(held.test(apex) ? now.mark(now.id(), epoch, context.replica().time()) : now);
-      } else if (old != null && marked.test(apex)) {
-        listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
+      } else if (needsMark(apex, old)) {
+        long id = ++own.state.lastZoneId;
+        long now = context.replica().time();
+        listed.add(old == null ? Listing.markAt(id, apex, epoch, now) : old.mark(id, epoch, now));
       }
     }
     own.state.nextZoneId = own.state.lastZoneId + 1;
@@ -152,7 +185,10 @@ final class Publisher {
 
   private @Nullable Zone ownZone(Name apex) {
     Zone zone = context.zone(apex);
-    return zone != null && zone.info().origin().equals(context.island()) && !hidden.test(apex)
+    return zone != null
+            && zone.info().origin().equals(context.island())
+            && !hidden.test(apex)
+            && !context.suffixes().isClosed(apex)
         ? zone
         : null;
   }

@@ -48,6 +48,10 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, Long> published = new TreeMap<>();
 
+    /** The version of the own suffixes that the list and the replies are in step with. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long suffixesFollowed;
+
     List<Claim> claims = List.of();
     long restoredAt;
 

@@ -170,7 +170,6 @@ final class Reporter {
     state.beating = false;
     state.question = null;
 
-    state.owesNote |= state.note != null && upstream.equals(feed.origin);
     state.widened = false;
     state.openedAt = context.replica().time();
     state.heardAt = state.openedAt;

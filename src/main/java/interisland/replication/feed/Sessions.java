@@ -109,13 +109,10 @@ final class Sessions implements Transport.Reader {
     switch (control.body()) {
       case Control.Open open -> {
         context.spendOnZones(open.positions().size());
-        if (origin.equals(context.island())) {
-          boolean knew =
-              open.epoch() != SignedHeartbeat.NO_EPOCH && open.epoch() != context.replica().epoch();
-          if (knew) {
-            knewEarlierEpoch(from);
-          }
-          Hiding.opened(registry.get().own(), from, knew);
+        if (origin.equals(context.island())
+            && open.epoch() != SignedHeartbeat.NO_EPOCH
+            && open.epoch() != context.replica().epoch()) {
+          knewEarlierEpoch(from);
         }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
@@ -172,15 +169,6 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
-      case Control.Note note when origin.equals(context.island()) -> hiding.returned(note);
-      case Control.Note note -> {
-        Feed feed = followed(from, origin, control.session());
-        if (feed != null) {
-          hiding.hold(feed, note);
-        }
-      }
-      case Control.Recall recall -> hiding.testify(from, recall);
-      case Control.Recalled answer -> hiding.testified(from, answer);
       case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
       case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained);
       case Control.Ceded ceded -> hiding.ceded(from, ceded);
@@ -209,8 +197,6 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
-      feed.state.witnessesAsked.remove(island);
-      feed.state.owesNote |= island.equals(feed.origin) && feed.state.note != null;
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
@@ -234,6 +220,7 @@ final class Sessions implements Transport.Reader {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Endings(context.replica(), context.ledger()).holdBackAll();
+      context.suffixes().pause();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();

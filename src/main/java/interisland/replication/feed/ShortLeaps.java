@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.RestoredSerials;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
@@ -110,11 +109,7 @@ final class ShortLeaps {
       return;
     }
     boolean chosen = registry.settings.chosenSerials.contains(apex);
-    if (next != present
-        && !chosen
-        && !left
-        && (!zone.info().withheld() || LapsedZones.has(context.store(), apex))
-        && !Admission.isSigned(zone)) {
+    if (next != present && !chosen && !left && !zone.info().behind() && !Admission.isSigned(zone)) {
       Draft draft = context.ledger().draft(apex);
       draft.apply(new Delta(Serials.with(draft.soa(), next), List.of(), List.of()));
       context.ledger().commit(draft);

@@ -215,7 +215,11 @@ final class Successions {
         : own.catalog.all().stream()
             .filter(Listing::hasMoved)
             .map(Listing::apex)
-            .filter(apex -> !needsMark(apex) && !registry.vetting.holds(apex))
+            .filter(
+                apex ->
+                    !needsMark(apex)
+                        && !registry.vetting.holds(apex)
+                        && !context.suffixes().isClosed(apex))
             .toList();
   }
 

@@ -52,6 +52,12 @@ final class ToldList {
     return byApex.get(apex);
   }
 
+  /** Whether it has a zone at the apex, and not just a mark. */
+  boolean hasZone(Name apex) {
+    Listing listing = byApex.get(apex);
+    return listing != null && !listing.hasMoved();
+  }
+
   /** Where the slice that starts here ends. No bucket of the root is split between two. */
   long sliceEnd(Catalog catalog, long from) {
     return Stream.of(entries.navigableKeySet(), bulletin.complete() ? catalog.ids() : delisted)

@@ -454,6 +454,7 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.AskAgain again -> asking.askMoreAgain(again.origin());
       case PartialCommand.BeginSweep begin -> answering.beginSweep(begin);
       case PartialCommand.SweepOn step -> answering.sweepOn(step);
+      case PartialCommand.Unpark unpark -> answering.unpark(unpark.island());
       case PartialCommand.Purge purge ->
           subscriptions.subscriber(purge.island()).leaveMore(subscriptions.watches);
     }

@@ -56,6 +56,7 @@ final class Commands {
           BackupCommand.class,
           RestoreCommand.class,
           SalvageCommand.class,
+          ResumeCommand.class,
           VouchCommand.class,
           SkipCommand.class,
           AcceptClocksCommand.class,

@@ -40,7 +40,10 @@ final class FeedCommands {
   abstract static class Hiding extends PatternOrder {
     @Override
     String describe(JsonNode result) {
-      return "Hidden from other islands: " + list(result.path("hidden"));
+      JsonNode closed = result.path("closed");
+      return "Hidden from other islands: "
+          + list(result.path("hidden"))
+          + (closed.isEmpty() ? "" : "\nClosed suffixes: " + list(closed));
     }
   }
 
@@ -54,7 +57,9 @@ final class FeedCommands {
     }
   }
 
-  @Command(name = "publish", description = "Withdraw patterns that were hidden.")
+  @Command(
+      name = "publish",
+      description = "Withdraw patterns that were hidden, or open a closed suffix.")
   static final class Publish extends Hiding {
     @Override
     JsonNode send() throws IOException {

@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
 import interisland.origin.zones.Endings;
@@ -32,6 +33,12 @@ final class FormCommand implements Callable<Integer> {
   private @Nullable Long epoch;
 
   @Option(
+      names = "--new",
+      description =
+          "The island has never run, though the mark that `init` left is gone or over a week old.")
+  private boolean isNew;
+
+  @Option(
       names = "--rebuilt",
       description =
           "The island has run before, so clients must not see its zone files' serials again.")
@@ -48,23 +55,35 @@ final class FormCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NewEpoch.checkLeap(leap);
+    boolean ranBefore = rebuilt || leap != null;
+    if (isNew && ranBefore) {
+      throw new Refusal(
+          Refusal.Reason.INVALID, "an island is either --new, or has run before; give one of them");
+    }
     NodeConfig config = NodeConfig.read(file);
     long formed =
         Founder.form(
             config,
             epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch),
-            leap != null ? leap : rebuilt ? Endings.REBUILT_LEAP : 0);
+            leap != null ? leap : rebuilt ? Endings.REBUILT_LEAP : 0,
+            isNew);
     output.result(
         new TreeMap<>(
             Map.of("node", config.node(), "data", config.data().toString(), "epoch", formed)),
         () ->
-            "Formed %s in %s.%s\nStart it with:\n  interisland node %s"
-                .formatted(config.node(), config.data(), others(config, formed), file));
+            "Formed %s in %s.%s\nStart it with:\n  interisland node %s%s"
+                .formatted(
+                    config.node(),
+                    config.data(),
+                    others(config, formed),
+                    file,
+                    ranBefore ? "\n" + NewEpoch.RESUME : ""));
     return 0;
   }
 
   private String others(NodeConfig config, long formed) {
-    String options = leap != null ? " --leap " + leap : rebuilt ? " --rebuilt" : "";
+    String options =
+        leap != null ? " --leap " + leap : rebuilt ? " --rebuilt" : isNew ? " --new" : "";
     return epoch != null
         ? ""
         : NewEpoch.forOthers(

@@ -19,6 +19,9 @@ import picocli.CommandLine.Option;
 
 /** What {@code restore}, {@code salvage} and {@code form} share. */
 final class NewEpoch {
+  static final String RESUME =
+      "Its own zones miss until you have started it and run: interisland resume";
+
   private static final int SHOWN_ZONES = 20;
   private static final long MAX_EPOCH = 1L << 47;
 
@@ -119,12 +122,14 @@ final class NewEpoch {
         %s begins the epoch %d.
         %s
         Zones that miss until their origin or primary confirms them: %d.
-        Each island that holds its zones must run: interisland adopt %1$s"""
+        %s
+        Then each island that holds its zones must run: interisland adopt %1$s"""
         .formatted(
             config.party().name(),
             renewal.epoch(),
             table(List.of("ZONE", "OLD SERIAL", "NEW SERIAL"), rows),
-            renewal.outcome().withheld());
+            renewal.outcome().withheld(),
+            RESUME);
   }
 
   static String table(List<String> heading, List<List<String>> zones) {

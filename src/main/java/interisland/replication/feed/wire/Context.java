@@ -7,6 +7,7 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.journal.Ledger;
@@ -16,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the parts of the feeds borrow from their node. */
 public record Context(
-    StateContext replica, Ledger ledger, Transport transport, Directory directory) {
+    StateContext replica,
+    Ledger ledger,
+    Transport transport,
+    Directory directory,
+    OwnSuffixes suffixes) {
   private static final String PURPOSE = "feed";
   private static final int ZONE_WORK = 16;
 

@@ -28,7 +28,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int ASK = 8;
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
-  private static final int NOTE = 11;
+
   private static final int HIDDEN = 12;
   private static final int SHOWN = 13;
   private static final int GAINED = 14;
@@ -37,8 +37,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int WITHDRAWN = 17;
   private static final int COMPARE = 18;
   private static final int DIVERGED = 19;
-  private static final int RECALL = 20;
-  private static final int RECALLED = 21;
 
   public Control(String origin, long session, Body body) {
     this(origin, session, body, Evidence.NONE);
@@ -93,19 +91,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** From the upstream: the restore that began this epoch had these heads in its history. */
   public record CarriedHeads(long epoch, List<Position> heads) implements Body {}
-
-  /**
-   * An origin's {@link HidingNote}: from the upstream to keep, or on its way back to the origin.
-   *
-   * @param epoch the origin's, when it wrote the note
-   */
-  public record Note(long epoch, long time, byte[] sealed) implements Body {}
-
-  /** From an origin that a restore has put in this epoch, in no session: asks for its note. */
-  public record Recall(long epoch) implements Body {}
-
-  /** To that origin, in no session: the sender follows its feed, and has returned any note. */
-  public record Recalled(long epoch) implements Body {}
 
   /** From a zone's old origin to its new one, in no session: these zones were hidden. */
   public record Hidden(List<ZonePattern> apexes) implements Body {}
@@ -239,10 +224,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Unknown _ -> table.u8(UNKNOWN);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
-      case Note note ->
-          table.u8(NOTE).varint(note.epoch()).varint(note.time()).sized(note.sealed());
-      case Recall recall -> table.u8(RECALL).varint(recall.epoch());
-      case Recalled recalled -> table.u8(RECALLED).varint(recalled.epoch());
       case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
       case Gained gained -> {
         write(table.u8(GAINED), gained.suffixes());
@@ -311,9 +292,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
-      case NOTE -> new Note(in.varint(), in.varint(), in.sized());
-      case RECALL -> new Recall(in.varint());
-      case RECALLED -> new Recalled(in.varint());
       case HIDDEN -> new Hidden(patterns(in));
       case GAINED -> new Gained(patterns(in), in.varint());
       case CEDED ->

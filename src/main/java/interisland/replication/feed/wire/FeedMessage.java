@@ -48,6 +48,7 @@ public sealed interface FeedMessage {
    * itself is not sent.
    *
    * @param complete whether the entries are the whole list
+   * @param hideOrders how often the origin has changed what it hides
    * @param nextZoneId see {@link Feed.State#nextZoneId}. It follows the rest of the table, where
    *     formats before 4 do not look
    * @param numberings they come next, unless no zone has come or gone
@@ -58,13 +59,14 @@ public sealed interface FeedMessage {
       boolean complete,
       List<Entry> entries,
       List<Long> delisted,
+      long hideOrders,
       long nextZoneId,
       Numberings numberings,
       List<Long> ceded)
       implements FeedMessage {
     public Bulletin(
         SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
-      this(beat, complete, entries, delisted, 0, Numberings.NONE, List.of());
+      this(beat, complete, entries, delisted, 0, 0, Numberings.NONE, List.of());
     }
 
     @Override
@@ -83,6 +85,7 @@ public sealed interface FeedMessage {
       }
       table.varint(delisted.size());
       delisted.forEach(id -> ids.write(table, id));
+      table.varint(hideOrders);
       if (nextZoneId != 0) {
         table.varint(nextZoneId);
         if (!numberings.equals(Numberings.NONE) || !ceded.isEmpty()) {
@@ -137,6 +140,7 @@ public sealed interface FeedMessage {
           complete,
           entries,
           delisted,
+          table.varint(),
           table.remaining() > 0 ? table.varint() : 0,
           table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE,
           table.remaining() > 0

@@ -53,6 +53,11 @@ public record Listing(long id, Shape shape, long sequence, long confirmedAt) {
     return new Listing(newId, empty, MOVED, hasMoved() ? confirmedAt : now);
   }
 
+  /** A mark for a closed suffix that had no listing. */
+  public static Listing markAt(long id, Name apex, long epoch, long now) {
+    return new Listing(id, new Shape(apex, epoch, MARKS_LEAST_BOUND_MS, false), MOVED, now);
+  }
+
   public boolean hasMoved() {
     return sequence == MOVED && !shape.whole();
   }

@@ -66,6 +66,17 @@ public final class Answering {
     }
   }
 
+  public void unpark(String island) {
+    NameSubscriber subscriber = subscriptions.subscriber(island);
+    subscriber.parked.releaseSome(subscriptions.lists.closedVersion(), subscriber.asked);
+  }
+
+  private @Nullable PartialCommand nextUnpark(NameSubscriber subscriber) {
+    return subscriber.parked.isDue(subscriptions.lists.closedVersion())
+        ? new PartialCommand.Unpark(subscriber.island)
+        : null;
+  }
+
   public void beginSweep(PartialCommand.BeginSweep command) {
     Sweep.begin(
         replica, subscriptions, subscriptions.subscriber(command.island()), command.apex(), true);
@@ -85,6 +96,7 @@ public final class Answering {
     return List.of(
         chore(island, pace::next),
         chore(island, pace::nextInBulk),
+        chore(island, this::nextUnpark),
         chore(island, new SweepPace(replica, transport, share, subscriptions)::next));
   }
 

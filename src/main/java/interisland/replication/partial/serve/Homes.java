@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param format what the island that asks reads
  */
 record Homes(String island, Zones zones, Subscriptions subscriptions) {
-  /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */
+  /**
+   * The own zones that speak for a name: two at an apex, as the zone above holds the DS set, and
+   * none while it is closed.
+   */
   List<Zone> of(Name name) {
+    if (subscriptions.lists.isClosed(name)) {
+      return List.of();
+    }
     List<Zone> homes = new ArrayList<>(2);
     for (Name start : List.of(name, name.parent())) {
       Zone zone = own(enclosing(start));

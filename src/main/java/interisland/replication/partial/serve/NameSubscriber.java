@@ -26,6 +26,8 @@ public final class NameSubscriber {
   /** Requests for a zone that was being swept. */
   final TurnQueue heldUp;
 
+  final ParkedRequests parked;
+
   final RequestCounts written;
 
   /** The zones whose {@link Served#checked} is not set. */
@@ -45,6 +47,7 @@ public final class NameSubscriber {
     asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN, PartialTable.ASKED);
     heldUp = new TurnQueue(store, island, PartialTable.HELD_UP, null);
 
+    parked = new ParkedRequests(store, island);
     written = new RequestCounts(store, PartialTable.WRITTEN.key(island).toBytes());
     byte[] swept = store.get(PartialTable.SWEEPS.key(island).toBytes());
     sweep = swept == null ? null : Sweep.read(swept);
@@ -175,6 +178,7 @@ public final class NameSubscriber {
     setSweep(null);
     written.clear();
     heldUp.clear();
+    parked.clear();
     unchecked.clear();
     asked.clear();
     marks.clear();

@@ -182,7 +182,9 @@ public final class ReplyWriter {
         }
       }
       case RESEND -> {
-        if (subscriber.isSweeping(request.name())) {
+        if (subscriptions.lists.isClosed(request.name())) {
+          park(request);
+        } else if (subscriber.isSweeping(request.name())) {
           subscriber.heldUp.add(request);
         } else {
           resend(request.name(), request.comparison());
@@ -191,6 +193,10 @@ public final class ReplyWriter {
       case ASK -> subscribe(request.name(), true, request.turn(), 0);
       case FOLLOW -> subscribe(request.name(), false, null, 0);
     }
+  }
+
+  private void park(NameRequest request) {
+    subscriber.parked.add(request, subscriptions.lists.closedVersion());
   }
 
   /** Has the zone sealed once more, and unless a comparison says otherwise, sent afresh. */
@@ -220,6 +226,11 @@ public final class ReplyWriter {
 
   /** The turn is null unless a host waits for the name. */
   private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
+    NameRequest.Kind kind = asked ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
+    if (subscriptions.lists.isClosed(name)) {
+      park(NameRequest.of(kind, name, turn == null ? Turn.LAST : turn));
+      return;
+    }
     List<Zone> homes = finder.of(name);
     if (asked && homes.isEmpty() && subscriptions.lists.isMoving(name)) {
       // This ends the request and not the wait, so the island asks again of whoever it then should.
@@ -231,7 +242,6 @@ public final class ReplyWriter {
       refuse(name);
     }
     if (homes.stream().anyMatch(zone -> subscriber.isSweeping(zone.apex()))) {
-      NameRequest.Kind kind = asked ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
       subscriber.heldUp.add(NameRequest.of(kind, name, turn == null ? Turn.LAST : turn));
       return;
     }

@@ -215,7 +215,8 @@ public final class Subscriptions implements Ledger.Listener {
    * hidden zones, so what it says of their names is never told.
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
-    if (isHeldBack(zone) || (!zone.whole() && lists.isHidingInDoubt(zone.apex(), name))) {
+    if (isHeldBack(zone)
+        || (!zone.whole() && (lists.isClosed(name) || lists.isHidingInDoubt(zone.apex(), name)))) {
       return null;
     }
     Zone nearest = zone.whole() ? null : replica.zones().snapshot().enclosing(name);
@@ -262,7 +263,9 @@ public final class Subscriptions implements Ledger.Listener {
 
   /** Whether it is our own zone, and other islands may know of it. */
   boolean isOffered(Zone zone) {
-    return zone.info().origin().equals(replica.island()) && !lists.isHidden(zone.apex());
+    return zone.info().origin().equals(replica.island())
+        && !lists.isHidden(zone.apex())
+        && !lists.isClosed(zone.apex());
   }
 
   public void hidingChanged(Name apex) {

@@ -46,7 +46,7 @@ public record NameRequest(
   }
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  static NameRequest read(ByteReader in) {
+  public static NameRequest read(ByteReader in) {
     int first = in.u8();
     Comparison comparison = first == COMPARISON_TAG ? Comparison.read(in) : null;
     first = comparison == null ? first : in.u8();

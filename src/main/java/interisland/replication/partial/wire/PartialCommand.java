@@ -54,6 +54,9 @@ public sealed interface PartialCommand extends Command<Boolean> {
   record SweepOn(String island, long id, byte[] from, byte[] section, byte @Nullable [] next)
       implements PartialCommand {}
 
+  /** Queues again more of the requests that waited for a suffix to open. */
+  record Unpark(String island) implements PartialCommand {}
+
   /** Removes more of the watches of an island that has forgotten them. */
   record Purge(String island) implements PartialCommand {}
 

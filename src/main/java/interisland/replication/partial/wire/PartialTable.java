@@ -83,7 +83,9 @@ public enum PartialTable {
   /** Asking: origin, to nothing. Its outstanding names are asked for again once it has format 4. */
   UNANSWERED,
   /** Asking: origin and apex, to nothing. Zones whose replies have yet to reach a feed's head. */
-  OVERTAKEN;
+  OVERTAKEN,
+  /** Origin: a queue, for each island, of requests that wait for a suffix to open. */
+  AWAITING_OPENING;
 
   @SuppressWarnings("EnumOrdinal")
   public // the order is the format

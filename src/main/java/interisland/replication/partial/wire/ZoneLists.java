@@ -26,6 +26,16 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether requests about this name must wait, as nothing there may leave the island for now. */
+  default boolean isClosed(Name name) {
+    return false;
+  }
+
+  /** Changes whenever {@link #isClosed} may have, for any name. */
+  default long closedVersion() {
+    return 0;
+  }
+
   /** Whether an order to hide names this very apex, and not only a pattern that covers it. */
   default boolean isHiddenByName(Name apex) {
     return false;
@@ -124,6 +134,16 @@ public interface ZoneLists {
       @Override
       public boolean isHidden(Name apex) {
         return feeds.isHidden(apex);
+      }
+
+      @Override
+      public boolean isClosed(Name name) {
+        return feeds.isClosed(name);
+      }
+
+      @Override
+      public long closedVersion() {
+        return feeds.closedVersion();
       }
 
       @Override

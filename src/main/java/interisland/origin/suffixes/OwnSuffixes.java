@@ -1,0 +1,335 @@
+package interisland.origin.suffixes;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.cluster.state.StateContext;
+import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what an island may do with its own names. The state loop owns it.
+ *
+ * <ul>
+ *   <li>An <em>open</em> suffix is served and published.
+ *   <li>A <em>closed</em> suffix is served and takes updates, but nothing under it leaves.
+ *   <li>A suffix that <em>awaits resume</em> is neither served nor published, takes no updates and
+ *       follows no primary. The island may have forgotten orders about it, which only its operator
+ *       can know.
+ *   <li>An <em>outdated</em> zone is treated likewise until it is removed, since another island has
+ *       had it after the backup that it came from.
+ * </ul>
+ *
+ * <p>An own zone is {@linkplain interisland.zone.ZoneInfo#barred barred} exactly while {@link
+ * #bars} holds for its apex.
+ */
+public final class OwnSuffixes implements StateModule<Resume> {
+  /** All that is stored, but for the outdated zones. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    /** Rises with every change. */
+    long version;
+
+    /** Whether the island has ever been paused. */
+    boolean restored;
+
+    /** Whether every name awaits resume, as no such order has been given since the restore. */
+    boolean paused;
+
+    /** Whether nothing has been opened since the restore. */
+    boolean silent;
+
+    Switches closed = new Switches();
+
+    /** What the orders to resume have left out. */
+    Switches awaiting = new Switches();
+  }
+
+  static final byte[] STATE = Keyspace.SUFFIXES.key(0).toBytes();
+  private static final int OUTDATED = 1;
+
+  private final StateContext replica;
+  private final Supplier<Federation> federation;
+  private final NavigableSet<Name> outdated = new TreeSet<>();
+  private State state = new State();
+
+  /** What the last review saw. A review changes nothing the second time. */
+  private @Nullable Federation reviewedFederation;
+
+  private long reviewedVersion;
+
+  public OwnSuffixes(StateContext replica, Ledger ledger, Supplier<Federation> federation) {
+    this.replica = replica;
+    this.federation = federation;
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void committed(Name apex, Head before, Ledger.Owners owners) {}
+
+          @Override
+          public void replaced(Name apex) {
+            if (outdated.contains(apex) && ownZone(apex) == null) {current(apex);}
+          }
+        });
+  }
+
+  /** Whether nothing at this name may leave the island. */
+  public boolean isClosed(Name name) {
+    return awaitsPublish(name) || awaitsResume(name) || isInOutdatedZone(name);
+  }
+
+  /** Whether the name is under a closed suffix, whether or not it also awaits resume. */
+  public boolean awaitsPublish(Name name) {
+    return state.closed.isOn(name);
+  }
+
+  /** Whether an order to resume would change anything. */
+  public boolean isResumeDue() {
+    return state.paused || !awaiting().isEmpty();
+  }
+
+  /** Whether the island may have forgotten orders about this name. */
+  public boolean awaitsResume(Name name) {
+    return state.paused || state.awaiting.isOn(name);
+  }
+
+  private boolean isInOutdatedZone(Name name) {
+    Zone zone = outdated.isEmpty() ? null : replica.zones().snapshot().enclosing(name);
+    return outdated.contains(name) || (zone != null && outdated.contains(zone.apex()));
+  }
+
+  /** Whether the own zone with this apex must miss. */
+  public boolean bars(Name apex) {
+    return awaitsResume(apex) || outdated.contains(apex);
+  }
+
+  /** Refuses a change to an own zone that {@link #bars} holds for. */
+  public static Refusal refusal(Name apex) {
+    return new Refusal(
+        Refusal.Reason.CONFLICT,
+        "the zone "
+            + apex
+            + " is held back, as this island was restored; see `interisland status` and `interisland resume`");
+  }
+
+  /** Whether the island was ever restored, salvaged or rebuilt. */
+  public boolean wasRestored() {
+    return state.restored;
+  }
+
+  /**
+   * Whether the zone list must stay unsent. It would offer other islands a new epoch with no zones,
+   * and adopting that would delete their copies.
+   */
+  public boolean isSilent() {
+    return state.silent;
+  }
+
+  /** Rises whenever {@link #isClosed} may have changed for any name. */
+  public long version() {
+    return state.version;
+  }
+
+  /** This island's suffixes, in order. */
+  public List<Name> all() {
+    Party self = federation.get().party(replica.island());
+    return self == null ? List.of() : self.suffixes().stream().sorted().toList();
+  }
+
+  /** The suffixes, and the zones that were left out, which an order to resume can name. */
+  public List<Name> awaiting() {
+    return Stream.concat(all().stream(), state.awaiting.turnedOn().stream())
+        .filter(name -> awaitsResume(name) && isOurs(name))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The suffixes that {@link #open} would open. */
+  public List<Name> closed() {
+    return all().stream().filter(state.closed::isOn).toList();
+  }
+
+  /** Makes every name await resume. Only in a command, or before the log runs. */
+  public void pause() {
+    state.restored = true;
+    state.paused = true;
+    state.silent = true;
+    state.awaiting = new Switches();
+    save();
+    barZones();
+  }
+
+  /**
+   * Notes a suffix that has come from another island. An island that was ever restored may have had
+   * it before, and have forgotten what it hid there. Only in a command.
+   */
+  public void arrived(Name suffix, boolean closed) {
+    state.closed.set(suffix, closed || state.restored, all());
+    state.awaiting.set(suffix, false, all());
+    save();
+    barZones();
+  }
+
+  /** Lets the zones of a {@linkplain #closed closed} suffix leave. Only in a command. */
+  public void open(Name suffix) {
+    state.closed.set(suffix, false, all());
+    state.silent = state.paused;
+    save();
+  }
+
+  /** Withholds an own zone until it is removed. Only in a command. */
+  public void outdated(Name apex) {
+    if (ownZone(apex) != null && outdated.add(apex)) {
+      replica.store().put(outdatedKey(apex), new byte[0]);
+      replica.zones().bar(apex, true);
+      save();
+    }
+  }
+
+  /** Undoes {@link #outdated}, for a zone that is known to be the latest. Only in a command. */
+public void current(Name apex) {
+if (outdated.remove(apex)) {
+replica.store().delete(outdatedKey(apex));
+save();
+if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
+}
+}
+
+/** Whether {@link #outdated} was called for this zone. */
+  public boolean isOutdated(Name apex) {
+    return outdated.contains(apex);
+  }
+
+  @Override
+  public Keyspace keyspace() {
+    return Keyspace.SUFFIXES;
+  }
+
+  @Override
+  public Class<Resume> commands() {
+    return Resume.class;
+  }
+
+  @Override
+  public Object apply(Resume order) {
+    List<Name> awaiting = awaiting();
+    List<Name> suffixes = all();
+    for (Name name : order.suffixes()) {
+      if (!awaiting.contains(name) && !suffixes.contains(name)) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND,
+            name + " is not among this island's suffixes, which are " + suffixes);
+      }
+    }
+    for (Name name : order.except()) {
+      if (!awaitsResume(name) || (ownZone(name) == null && !suffixes.contains(name))) {
+        throw new Refusal(
+            Refusal.Reason.NOT_FOUND, name + " is no suffix or zone that awaits `resume` here");
+      }
+    }
+    List<Name> resumed =
+        awaiting.stream()
+            .filter(name -> order.suffixes().isEmpty() || order.suffixes().contains(name))
+            .filter(name -> !order.except().contains(name))
+            .toList();
+    if (state.paused || !resumed.isEmpty()) {
+      resume(resumed, order.except());
+    }
+    return resumed;
+  }
+
+  private void resume(List<Name> resumed, List<Name> except) {
+    outdateLostZones();
+    Stream.of(awaiting(), except)
+        .flatMap(List::stream)
+        .forEach(name -> state.awaiting.settings().put(name, true));
+    resumed.forEach(name -> state.awaiting.settings().put(name, false));
+    state.paused = false;
+    state.silent = false;
+    save();
+    barZones();
+  }
+
+
+  @Override
+  public void reload() {
+    byte[] saved = replica.store().get(STATE);
+    state = saved == null ? new State() : Cbor.decode(saved, State.class);
+    outdated.clear();
+    byte[] table = Keyspace.SUFFIXES.key(OUTDATED).toBytes();
+    Page.walk(replica.store(), table, row -> outdated.add(Name.fromWire(row.key(), table.length)));
+    reviewedFederation = null;
+    showAlarms();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
+  public void finishEntry() {
+    if (state.version != 0
+        && (reviewedFederation != federation.get() || reviewedVersion != state.version)) {
+      outdateLostZones();
+      reviewedFederation = federation.get();
+      reviewedVersion = state.version;
+      showAlarms();
+    }
+  }
+
+  private void showAlarms() {
+    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed(), outdated);
+  }
+
+  /** A zone that is lost before it is resumed may have been another island's for any time. */
+  private void outdateLostZones() {
+    if (state.paused || !state.awaiting.turnedOn().isEmpty()) {
+      ownZones().map(Zone::apex).filter(apex -> awaitsResume(apex) && !isOurs(apex)).toList().forEach(this::outdated);
+    }
+  }
+
+  private void barZones() {
+    for (Zone zone : ownZones().toList()) {
+      if (zone.info().barred() != bars(zone.apex())) {
+        replica.zones().bar(zone.apex(), !zone.info().barred());
+      }
+    }
+  }
+
+  private boolean isOurs(Name name) {
+    return replica.island().equals(federation.get().owner(name));
+  }
+
+  private Stream<Zone> ownZones() {
+    return replica.zones().snapshot().all().stream().filter(this::isOwn);
+  }
+
+  private @Nullable Zone ownZone(Name apex) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    return zone != null && isOwn(zone) ? zone : null;
+  }
+
+  private boolean isOwn(Zone zone) {
+    return zone.info().origin().equals(replica.island());
+  }
+
+  private void save() {
+    state.version++;
+    replica.store().put(STATE, Cbor.encode(state));
+  }
+
+  static byte[] outdatedKey(Name apex) {
+    return Keyspace.SUFFIXES.key(OUTDATED).raw(apex.wire()).toBytes();
+  }
+}

@@ -1,0 +1,16 @@
+package interisland.origin.suffixes;
+
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import java.util.List;
+
+/**
+ * An operator's word that the orders which a restored island has forgotten were repeated. It gives
+ * the names that no longer wait.
+ *
+ * @param suffixes those that are still this island's. If there are none, all that wait
+ * @param except the suffixes or zones among them that go on waiting, as they have moved away
+ */
+public record Resume(List<Name> suffixes, List<Name> except) implements Command<List<Name>> {
+  public static final Resume ALL = new Resume(List.of(), List.of());
+}

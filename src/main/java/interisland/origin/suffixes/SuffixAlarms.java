@@ -1,0 +1,55 @@
+package interisland.origin.suffixes;
+
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.function.Supplier;
+
+/** Tells the operator which order each suffix or zone of {@link OwnSuffixes} waits for. */
+final class SuffixAlarms {
+  private SuffixAlarms() {}
+
+  static void show(
+      StateContext replica,
+      boolean resumeDue,
+      List<Name> awaiting,
+      List<Name> closed,
+      NavigableSet<Name> outdated) {
+    show(
+        replica,
+        "awaits-resume",
+        resumeDue,
+        () ->
+            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s."
+                    + " `interisland resume` lists them. Repeat any later `hide` and `primary remove`,"
+                    + " and then `interisland resume` the suffixes that are still this island's, or give --all")
+                .formatted(awaiting));
+    show(
+        replica,
+        "suffix-closed",
+        !closed.isEmpty(),
+        () ->
+            ("the names under %s miss at other islands, as this island cannot know what was hidden there."
+                    + " `interisland hide` what must stay here, and then run `interisland publish %s`")
+                .formatted(closed, closed.getFirst()));
+    show(
+        replica,
+        "moved-before-restore",
+        !outdated.isEmpty(),
+        () ->
+            ("%d zone(s), among them %s, moved away before this island was restored, so their names miss."
+                    + " `zone remove` each once its new island has it. If its suffix has come back, then `zone add` that island's export,"
+                    + " or this one's if no other island ever had the zone")
+                .formatted(outdated.size(), outdated.first()));
+  }
+
+  private static void show(
+      StateContext replica, String alarm, boolean due, Supplier<String> cause) {
+    if (due) {
+      replica.alarms().raise(alarm, replica.island(), cause.get());
+    } else {
+      replica.alarms().clear(alarm, replica.island());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package interisland.tools.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code interisland resume}. */
+@Command(
+    name = "resume",
+    description =
+        "After a restore, salvage or rebuilding: serve and publish the island's own zones again."
+            + " With no arguments, only list what waits.")
+final class ResumeCommand extends Order {
+  @Parameters(paramLabel = "SUFFIX", description = "The suffixes that are still this island's.")
+  private List<String> suffixes = new ArrayList<>();
+
+  @Option(names = "--all", description = "Every suffix that waits is still this island's.")
+  private boolean all;
+
+  @Option(
+      names = "--except",
+      split = ",",
+      paramLabel = "ZONE",
+      description = "A zone or suffix among them that has moved away, and must go on waiting.")
+  private List<String> except = new ArrayList<>();
+
+  @Override
+  JsonNode send() throws IOException {
+    return onlyLists()
+        ? get("resume")
+        : post(
+            "resume",
+            "all",
+            all ? true : null,
+            "suffixes",
+            joined(suffixes),
+            "except",
+            joined(except));
+  }
+
+  private boolean onlyLists() {
+    return !all && suffixes.isEmpty() && except.isEmpty();
+  }
+
+  private static @Nullable String joined(List<String> names) {
+    return names.isEmpty() ? null : String.join(",", names);
+  }
+
+  @Override
+  String describe(JsonNode result) {
+    if (!onlyLists()) {
+      return "Resumed: %s\nStill waiting: %s"
+          .formatted(list(result.path("resumed")), list(result.path("waiting")));
+    }
+    if (!result.path("due").asBoolean()) {
+      return "Nothing waits for `resume`.";
+    }
+    return """
+        These suffixes wait: %s
+        Hidden from other islands: %s%s%s
+
+        Repeat each `hide` and `primary remove` that is missing above. Then run
+          interisland resume --all
+        or name only the suffixes that are still this island's."""
+        .formatted(
+            list(result.path("suffixes")),
+            list(result.path("hidden")),
+            table(
+                result.path("zones"),
+                "OTHER ISLANDS",
+                zone -> zone.path("published").asBoolean() ? "will get it" : "will not get it"),
+            table(
+                result.path("primaries"), "WILL FOLLOW", zone -> zone.path("primary").asString()));
+  }
+
+  /** No row is left out, since the operator must check each. */
+  private static String table(JsonNode zones, String heading, Function<JsonNode, String> cell) {
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("ZONE", heading)));
+    zones.forEach(zone -> rows.add(List.of(zone.path("zone").asString(), cell.apply(zone))));
+    return zones.isEmpty() ? "" : "\n\n" + Output.table(rows);
+  }
+}
