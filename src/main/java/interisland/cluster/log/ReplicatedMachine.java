@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
   /** The one format of commands, peer messages and checkpoints that this version knows. */
-  int NEWEST_FORMAT = 4;
+  int NEWEST_FORMAT = 5;
 
   /**
    * Applies one committed command, exactly once. The effect depends only on the state and the

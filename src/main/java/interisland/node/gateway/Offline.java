@@ -6,18 +6,25 @@ import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.IslandState;
 import interisland.federation.trust.Curves;
+import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
 import java.util.concurrent.CompletableFuture;
 
 /** Stands for the log and the loop while an island's state is written with no node running. */
-final class Offline implements ReplicatedLog, Loop {
+public final class Offline implements ReplicatedLog, Loop {
   private Offline() {}
 
-  static Island island(String name, Store store, Curves curves, long time) {
+  /** An island with no zones yet. */
+  public static Island island(String name, Store store, Curves curves, long time) {
+    return island(name, store, new ZoneTables(), curves, time);
+  }
+
+  public static Island island(
+      String name, Store store, ZoneEditor zones, Curves curves, long time) {
     Offline none = new Offline();
     var surroundings = new IslandState.Surroundings(none, none, () -> time, new Alarms());
     return Island.assemble(
-        new IslandState(name, store, new ZoneTables(), none, surroundings, _ -> {}), curves);
+        new IslandState(name, store, zones, none, surroundings, _ -> {}), curves);
   }
 
   @Override

@@ -32,7 +32,7 @@ public final class Relay implements Link.Keeper, Notices {
   private static final long TEND_MS = 200;
 
   private static final byte[] FORMAT_KEY = Keyspace.GATEWAY.key(0).toBytes();
-  private static final byte[] FORMAT = "relay 1".getBytes(UTF_8);
+  private static final byte[] FORMAT = "relay 2".getBytes(UTF_8);
 
   private final Store store;
   private final Link.Surroundings node;
@@ -51,7 +51,7 @@ public final class Relay implements Link.Keeper, Notices {
     if (format != null && !Arrays.equals(format, FORMAT)) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the relay's store is in an unknown format");
     }
-    store.put(FORMAT_KEY, FORMAT);
+    markFormat(store);
     this.topology = topology;
     this.store = store;
     this.node = node;
@@ -78,6 +78,11 @@ public final class Relay implements Link.Keeper, Notices {
     directory.start(relay, relay::use);
     node.loop().repeat(TEND_MS, directory::tend);
     return relay;
+  }
+
+  /** Notes in a store that its rows are in this version's format. */
+  public static void markFormat(Store store) {
+    store.put(FORMAT_KEY, FORMAT);
   }
 
   public Link link() {

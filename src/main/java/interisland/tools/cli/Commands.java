@@ -61,6 +61,7 @@ final class Commands {
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
+          ConvertCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 

@@ -1,0 +1,14 @@
+package interisland.node.convert;
+
+import java.util.List;
+
+/** The converter's steps, in the order in which they run. */
+final class Steps {
+  // The blank comments keep one step to a line.
+  static final List<Step> ALL =
+      List.of(
+          new LogStep(), //
+          new RelayStep());
+
+  private Steps() {}
+}
