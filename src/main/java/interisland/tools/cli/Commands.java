@@ -62,6 +62,7 @@ final class Commands {
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
+          ConvertCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 
