@@ -243,13 +243,6 @@ final class Inspector {
       }
       checkStopped(feed, now);
       state.outrunBy.forEach(island -> raiseRolledBack(context, island));
-      if (state.inDoubt) {
-        now.put(
-            new Key("hiding-unknown", feed.origin),
-            "this island was restored, and sends none of its zones until it hears from one of "
-                + state.witnesses
-                + " what it hid after the backup. To go on without them, repeat any later `interisland hide`, and `interisland dismiss` each");
-      }
       if (!state.unvetted.isEmpty()) {
         now.put(
             new Key("hiding-unheard", feed.origin),
@@ -364,7 +357,6 @@ final class Inspector {
           ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
                       + " Add each there from `interisland zone export %2$s`, and then remove it here")
                   .formatted(ceded.size(), ceded.first(), owner)
-              + ("")
               + warning);
     }
   }
