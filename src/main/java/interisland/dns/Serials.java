@@ -9,6 +9,11 @@ public final class Serials {
 
   private Serials() {}
 
+  /** Whether a record that claims to be an SOA is long enough to have a serial. */
+  public static boolean isIn(Rr soa) {
+    return soa.data().length >= FROM_END;
+  }
+
   public static int of(Rr soa) {
     return Wire.u32(soa.data(), soa.data().length - FROM_END);
   }

@@ -19,6 +19,7 @@ public enum Keyspace {
   OWN_ZONES(12),
   SHOWN(13),
   SUFFIXES(14),
+  SERIALS(18),
   CLOCK(20);
 
   /** A key begins with its keyspace's code and its table's number. */

@@ -1,5 +1,9 @@
 package interisland.external.resolver;
 
+import java.util.function.ToIntFunction;
+import interisland.origin.serial.SerialLimits;
+import interisland.origin.serial.Leaps;
+import interisland.origin.serial.OwnSerials;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -12,7 +16,6 @@ import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.resolver.OutsideZone.Rank;
 import interisland.external.xfr.MirroredTable;
 import interisland.federation.Federation;
-import interisland.origin.zones.Endings;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.serve.NameResolver;
 import interisland.replication.partial.wire.Turn;
@@ -60,7 +63,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   }
 
   private final StateContext replica;
-  private final Endings endings;
+  private final OwnSerials serials;
+  private final Leaps leaps;
   private final Partials partials;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
@@ -80,7 +84,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       Supplier<Federation> federation,
       Consumer<Name> infoChanged) {
     this.replica = replica;
-    endings = new Endings(replica, ledger);
+    serials = new OwnSerials(replica, ledger);
+    leaps = new Leaps(replica, ledger);
     this.partials = partials;
     this.federation = federation;
     this.infoChanged = infoChanged;
@@ -107,8 +112,17 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   /** Moves each serial past any that the island may have shown and forgotten. */
   @Override
   public void leap(int leap) {
+    renumber(
+        zone -> {
+          leaps.allow(zone, leap);
+          return Serials.of(Objects.requireNonNull(zone.soa())) + leap;
+        });
+  }
+
+  /** Moves each zone to the island's present epoch, with the serial that it is given. */
+  public void renumber(ToIntFunction<Zone> serial) {
     for (OutsideZone zone : zones.values()) {
-      zone.leap(leap);
+      zone.leap(serial.applyAsInt(zone.zone()) - zone.serial());
       partials.changed(zone.apex, List.of());
     }
   }
@@ -117,8 +131,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   public void pass(Name apex, int serial) {
     OutsideZone zone = zones.get(apex);
     if (zone != null && !Serials.isNewer(zone.serial(), serial)) {
-      zone.leap(
-          Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP));
+      int leap = Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP);
+      leaps.allow(zone.zone(), leap);
+      zone.leap(leap);
       partials.changed(apex, List.of());
     }
   }
@@ -198,7 +213,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   /** It is a command of its own, since a reply is being written when a name is wanted. */
   private @Nullable OutsideCommand nextTrim() {
     for (OutsideZone zone : zones.values()) {
-      if (zone.size() > way(zone.apex).maxNames()) {
+      if (zone.size() > way(zone.apex).maxNames() && !zone.isAtCeiling()) {
         return new OutsideCommand.Trim(zone.apex);
       }
     }
@@ -207,7 +222,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
 
   private void trim(Name apex) {
     OutsideZone zone = zones.get(apex);
-    for (int i = 0; i < TRIM_AT_ONCE && zone != null && zone.size() > way(apex).maxNames(); i++) {
+    for (int i = 0; i < TRIM_AT_ONCE && zone != null && !zone.isAtCeiling() && zone.size() > way(apex).maxNames(); i++) {
       unused(apex, zone.heaviest());
     }
   }
@@ -238,9 +253,12 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         apex,
         name,
         (zone, _) -> {
-          zone.note(name, null);
-          zone.hold(name, null);
-          watcher.dropped(apex, name);
+          // To keep a name does no harm, and a later trim can still drop it.
+          if (!zone.isAtCeiling()) {
+            zone.note(name, null);
+            zone.hold(name, null);
+            watcher.dropped(apex, name);
+          }
         });
   }
 
@@ -296,6 +314,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
               apex,
               name,
               (zone, entry) -> {
+                zone.requireRoom();
                 zone.note(name, entry.settled(false));
                 zone.hold(name, verdict);
                 wantTargets(name, entry.ranked().weight());
@@ -361,9 +380,11 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       throw new Refusal(
           Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
     }
-    if (known == null) {
-      endings.requireNewerSerial(apex);
+    int serial = known == null ? serials.numbering(apex).firstSerial(1) : known.serial();
+    if (known != null) {
+      known.requireRoom();
     }
+    long sequence = known == null ? serials.begin(apex, serial) : 0;
     boolean otherTypes = known != null && !way(apex).types().equals(way.types());
     ways.put(apex, way);
     troubles.put(apex, null);
@@ -373,7 +394,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         partials.denialChanged(apex);
       }
     } else {
-      load(apex).create(way, endings.firstSerial(apex, 1), endings.firstSequence(apex));
+      load(apex).create(way, serial, sequence);
       partials.replaced(apex, 0);
     }
     infoChanged.accept(apex);
@@ -390,7 +411,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     ways.put(apex, null);
     troubles.put(apex, null);
     Zone last = zone.zone();
-    endings.end(last);
+    serials.end(last);
     partials.replaced(apex, last.size());
     showAlarms(apex);
     changed.run();

@@ -1,5 +1,6 @@
 package interisland.external.resolver;
 
+import interisland.origin.serial.SerialLimits;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -142,6 +143,16 @@ final class OutsideZone {
   /** Moves to the island's present epoch, with a serial this far on. */
   void leap(int leap) {
     advance(Serials.with(requireNonNull(zone().soa()), serial() + leap), replica.epoch());
+  }
+
+  /** Refuses if the next serial would pass the ceiling. The leader then asks again later. */
+  void requireRoom() {
+    new SerialLimits(replica).of(apex, serial()).admit(serial(), serial() + 1);
+  }
+
+  /** It changes nothing, so a leader may ask it. */
+  boolean isAtCeiling() {
+    return !new SerialLimits(replica).allowsNext(apex, serial());
   }
 
   void erase() {

@@ -290,7 +290,7 @@ final class Check {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
     heap.release();
-    Optional<Delta> delta = ZoneDifference.between(ours, theirs, false, heap);
+    Optional<Delta> delta = ZoneDifference.between(ours, theirs, heap);
     if (same && !doubted) {
       delta = delta.filter(difference -> !isSpelling(difference, soa, theirs));
     }

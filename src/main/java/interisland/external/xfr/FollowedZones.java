@@ -1,5 +1,7 @@
 package interisland.external.xfr;
 
+import interisland.origin.zones.LastUpdates;
+import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -11,8 +13,6 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
-import interisland.origin.zones.DeferredLeaps;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
@@ -37,8 +37,7 @@ final class FollowedZones {
 
   private final StateContext replica;
   private final Ledger ledger;
-  private final Endings endings;
-  private final DeferredLeaps leaps;
+  private final OwnSerials serials;
   private final Consumer<Name> infoChanged;
 
   /** Zones that have yet to be compared whole with their primary's copy. */
@@ -47,12 +46,12 @@ final class FollowedZones {
   /** Zones whose next copy is taken whatever its serial. */
   private final MirroredTable<Name, Boolean> rewound;
 
-  /** From format 4: zones that have not been compared whole since a restore. */
+  /** Zones that have not been compared whole since a restore or an upgrade. */
   private final MirroredTable<Name, Boolean> restored;
 
   private final MirroredTable<Name, Staged> staged;
 
-  /** From format 4: first copies that are on their way through the log. */
+  /** First copies that are on their way through the log. */
   final Uploads copies;
 
   FollowedZones(
@@ -68,8 +67,7 @@ final class FollowedZones {
     this.replica = replica;
     this.ledger = ledger;
     this.infoChanged = infoChanged;
-    endings = new Endings(replica, ledger);
-    leaps = new DeferredLeaps(replica, ledger);
+    serials = new OwnSerials(replica, ledger);
     unchecked = new MirroredTable<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
     rewound = new MirroredTable<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
     restored = new MirroredTable<>(replica.store(), restoredPrefix, Name.class, Boolean.class);
@@ -115,7 +113,7 @@ final class FollowedZones {
     return restored.get(apex) != null;
   }
 
-  /** Below format 4 a restore leaves no mark but that the zone is withheld. */
+  
   boolean awaitsComparison(Name apex) {
     Zone zone = get(apex);
     return isRestored(apex) || (zone != null && zone.info().behind());
@@ -133,7 +131,8 @@ final class FollowedZones {
         unchecked.put(source.apex(), true);
       }
       if (old == null) {
-        leaps.follow(zone);
+        serials.follow(zone);
+        new LastUpdates(replica.store()).forget(zone.apex());
       }
       boolean restated =
           old == null || source.member() == null || old.staleAfterMs() != source.staleAfterMs();
@@ -148,7 +147,7 @@ final class FollowedZones {
     }
   }
 
-  /** From format 4 a zone that is here has its own bound, which an operator may have set. */
+  /** A zone that is here has its own bound, which an operator may have set. */
   private long bound(Source source) {
     Zone zone = get(source.apex());
     return zone == null ? source.staleAfterMs() : zone.info().staleAfterMs();
@@ -157,34 +156,32 @@ final class FollowedZones {
   void detach(Name apex, boolean drop) {
     Zone zone = get(apex);
     if (zone != null && drop) {
-      leaps.end(zone);
-    } else if (zone != null && zone.info().behind()) {
+      serials.end(zone);
+    } else if (zone != null && zone.info().behind() && !zone.info().barred()) {
+      // Before `resume` the order is taken for a repeat, after which the ceiling bound the zone.
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no primary has confirmed %s since the restore, so clients may have seen a later serial. Accept that with `interisland rewind %1$s`, or give --drop"
               .formatted(apex));
     } else if (zone != null) {
-      leaps.requireNewerSerial(zone);
-      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
+      boolean waits = serials.stopFollowing(zone);
+      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
     }
     settle(apex);
-    if (zone != null && !drop) {
-      leaps.takeOver(zone);
-    }
   }
 
   /** Why a zone that is not here may not begin with this copy, or null if it may. */
   @Nullable String objection(Zone copy) {
     Name apex = copy.apex();
     int serial = Serials.of(requireNonNull(copy.soa()));
-    int last = endings.lastSerial(apex).orElse(serial);
+    int last = serials.lastSerial(apex).orElse(serial);
     if (isRewound(apex)) {
       return null;
     }
     if (!Serials.isAtLeast(serial, last)) {
       return RefreshFailure.older(serial, last);
     }
-    return endings.differs(copy) ? RefreshFailure.DIFFERENT : null;
+    return serials.differs(copy) ? RefreshFailure.DIFFERENT : null;
   }
 
   void keep(UpstreamCommand.CopyPart part) {
@@ -221,9 +218,9 @@ final class FollowedZones {
     }
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     if (old != null) {
-      leaps.end(old);
+      serials.end(old);
     }
-    leaps.begin(copy, info);
+    serials.beginFollowing(copy, info);
     settle(apex);
   }
 

@@ -66,7 +66,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   private final MirroredTable<Name, Source> sources;
 
   /**
-   * From format 4: the sources whose primary has gone back since they were last compared whole. Its
+   * The sources whose primary has gone back since they were last compared whole. Its
    * serials may have been used again, for other records.
    */
   private final MirroredTable<Name, Boolean> doubted;
@@ -199,8 +199,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     reloads++;
   }
 
-  /** A primary may have gone back since the backup, and have used its serials again. */
-  public void restored() {
+  /**
+   * Has every source compared whole with its primary's copy, as after a restore. A primary may have
+   * gone back unseen, and have used its serials again.
+   */
+  public void compareWhole() {
     for (Source source : sources()) {
       if (source.catalog()) {
         doubted.put(source.apex(), true);

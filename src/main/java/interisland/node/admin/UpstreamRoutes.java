@@ -1,5 +1,7 @@
 package interisland.node.admin;
 
+import interisland.origin.serial.Headroom;
+import interisland.zone.Zone;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
@@ -42,11 +44,13 @@ public final class UpstreamRoutes implements RouteGroup {
   private final Island island;
   private final Access access;
   private final Orders orders;
+  private final Headroom headroom;
 
   public UpstreamRoutes(Island island, Views views, Access access) {
     this.island = island;
     this.access = access;
     this.orders = new Orders(island.state(), views);
+    headroom = new Headroom(island.ceilings());
   }
 
   @Override
@@ -82,7 +86,13 @@ public final class UpstreamRoutes implements RouteGroup {
 
   private void unfollow(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    var _ = orders.give(new UpstreamCommand.Unfollow(Orders.zone(call), call.flag("drop")));
+    Name apex = Orders.zone(call);
+    Zone zone = Call.await(orders.views().read()).zones().get(apex);
+    Rr soa = zone == null || call.flag("drop") ? null : zone.soa();
+    if (soa != null) {
+      var _ = Call.await(headroom.makeFor(apex, Serials.of(soa)), Orders.PATIENCE);
+    }
+    var _ = orders.give(new UpstreamCommand.Unfollow(apex, call.flag("drop")));
     call.json(200, Map.of("changed", true));
   }
 

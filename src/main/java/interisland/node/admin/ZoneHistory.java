@@ -10,35 +10,29 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
-record ZoneHistory(Reader state, Ledger ledger, Name apex) {
-  /** Takes a reading to the state loop and back. */
-  interface Reader {
-    <T> T read(Supplier<T> reading);
-  }
-
+record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
   private static final int PAGE_BYTES = 256 << 10;
 
   long oldest() {
-    return state.read(() -> ledger.oldestSequence(apex));
+    return orders.read(() -> ledger.oldestSequence(apex));
   }
 
-  /** Visits the transactions after one sequence, up to another. False if some were not kept. */
-  boolean walk(long from, long to, Consumer<Step> visitor) {
+  /** Visits the transactions after one sequence, up to another, as far as they are kept. */
+  void walk(long from, long to, Consumer<Step> visitor) {
     for (long next = from; next < to; ) {
       long at = next;
-      List<Step> page = state.read(() -> ledger.history(apex, at, PAGE_BYTES));
+      List<Step> page = orders.read(() -> ledger.history(apex, at, PAGE_BYTES));
       if (page.isEmpty()) {
-        return false;
+        return;
       }
       page.stream().limit(to - at).forEach(visitor);
       next += page.size();
     }
-    return true;
   }
 
   /** One piece of a large transaction. */
   Step piece(Step step, int index) {
-    return state
+    return orders
         .read(() -> Optional.ofNullable(ledger.piece(apex, step.sequence(), index)))
         .orElseThrow(
             () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));

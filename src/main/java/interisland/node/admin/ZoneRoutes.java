@@ -1,5 +1,13 @@
 package interisland.node.admin;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
+import interisland.zone.file.Base;
+import interisland.origin.zones.LastUpdates;
+import interisland.origin.serial.Hold;
+import interisland.origin.serial.Headroom;
+import interisland.origin.serial.OwnSerials;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -18,9 +26,7 @@ import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.origin.zones.OwnZones;
 import interisland.origin.zones.ZoneDifference;
 import interisland.replication.feed.FeedCommand;
@@ -53,9 +59,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
 public final class ZoneRoutes implements RouteGroup {
-  /** With this header, an export counts only once its receipt has been given back. */
-  public static final String RECEIPT = "Export-Receipt";
-
   static final int MAX_HISTORY = 1000;
   private static final int DEFAULT_HISTORY = 10;
   private static final int LOAD_ATTEMPTS = 3;
@@ -68,7 +71,9 @@ public final class ZoneRoutes implements RouteGroup {
   private final Views views;
   private final Orders orders;
   private final Updater updater;
-  private final FileGuard guard;
+  private final OwnSerials serials;
+  private final LastUpdates lastUpdates;
+  private final Headroom headroom;
   private final SecureRandom random = new SecureRandom();
 
   public ZoneRoutes(Island island, Views views) {
@@ -76,18 +81,20 @@ public final class ZoneRoutes implements RouteGroup {
     this.views = views;
     this.updater = new Updater(island.updates(), views);
     this.orders = new Orders(island.state(), views);
-    this.guard = new FileGuard(orders, island.ledger(), island.ownZones().filed());
+    serials = new OwnSerials(island.state(), island.ledger());
+    lastUpdates = new LastUpdates(island.state().store());
+    headroom = new Headroom(island.ceilings());
   }
 
   @Override
   public void addTo(Router router) {
     router.post(
-        "/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "hide", "format");
-    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "hidden", "format");
-    router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s");
+        "/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "hide", "base", "format");
+    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "hidden", "base", "format");
+    router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s", "updates", "incremental");
     router.post("/v1/admin/zones/remove", this::remove, "zone", "force");
     router.get("/v1/admin/zones/export", this::export, "zone");
-    router.post("/v1/admin/zones/exported", this::exported, "zone", "receipt");
+    
     router.post("/v1/admin/rewind", this::rewind, "patterns");
     router.get("/v1/admin/history", this::history, "zone", "after", "limit");
   }
@@ -101,15 +108,8 @@ public final class ZoneRoutes implements RouteGroup {
     ZoneText received = ZoneUpload.read(call, apex);
     Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
-    int first =
-        keepSerial
-            ? own
-            : orders.read(
-                () -> {
-                  Endings endings = new Endings(island.state(), island.ledger());
-                  endings.requireNewerSerial(apex);
-                  return endings.firstSerial(apex, own);
-                });
+    Base base = base(call, received);
+    int first = keepSerial ? own : orders.read(() -> serials.numbering(apex)).firstSerial(own);
     if (first != own) {
       Admission.checkUnsigned(
           zone,
@@ -119,7 +119,8 @@ public final class ZoneRoutes implements RouteGroup {
     if (hide || received.hidden()) {
       hideNew(apex);
     }
-    int serial = upload(zone, bound, keepSerial);
+    var _ = Call.await(headroom.makeFor(apex, first), Orders.PATIENCE);
+    int serial = upload(zone, bound, keepSerial, base);
     call.json(
         200,
         Map.of(
@@ -133,6 +134,11 @@ public final class ZoneRoutes implements RouteGroup {
             zone.size(),
             "hidden",
             orders.read(() -> island.feeds().isHidden(apex))));
+  }
+
+  /** The call's word goes before that of the text's own comment. */
+  private static @Nullable Base base(Call call, ZoneText text) {
+    return call.parameter("base").map(Base::parse).orElse(text.base());
   }
 
   /** Hides a zone that is about to be added. One that is here already is left as it is. */
@@ -152,7 +158,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   /** Returns the zone's serial. */
-  private int upload(Zone zone, long bound, boolean keepSerial) {
+  private int upload(Zone zone, long bound, boolean keepSerial, @Nullable Base base) {
     Name apex = zone.apex();
     long upload = random.nextLong();
     Iterator<byte[]> parts = CopyCodec.encode(zone);
@@ -162,7 +168,7 @@ public final class ZoneRoutes implements RouteGroup {
       orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
       if (last) {
         awaitBuilding(apex);
-        return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial));
+        return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
       }
     }
   }
@@ -181,6 +187,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean hidden = call.flag("hidden");
     ZoneText received = ZoneUpload.read(call, apex);
     Zone file = received.zone();
+    Base base = base(call, received);
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));
@@ -193,7 +200,12 @@ public final class ZoneRoutes implements RouteGroup {
       if ((hidden || received.hidden()) && !dryRun) {
         requireHidden(apex);
       }
-      Optional<Delta> delta = ZoneDifference.between(held, file, force || dryRun);
+      Optional<Delta> delta = ZoneDifference.between(held, file);
+      if (delta.isPresent() && !force && !dryRun && SerialGuard.isNumberedBy(island.state().island(), held)) {
+        Optional<Base> lastUpdate = readHere(() -> lastUpdates.of(held));
+        LastUpdates.requireSeen(held, lastUpdate, base, delta.get());
+        ZoneDifference.requireNotOlder(held, file, delta.get());
+      }
       if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
@@ -207,24 +219,30 @@ public final class ZoneRoutes implements RouteGroup {
             "sign it with a serial above "
                 + Integer.toUnsignedString(Serials.of(requireNonNull(held.soa()))));
       }
-      if (delta.isPresent() && !force && !dryRun) {
-        guard.checkLoad(held, file, delta.get());
-      }
+      
       Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
-          && attempt < LOAD_ATTEMPTS) {
+          && attempt < LOAD_ATTEMPTS && hasChanged(held)) {
         continue;
       } else if (refusal != null) {
         throw refusal;
       }
-      if (!dryRun) {
-        guard.noteLoad(held, delta.isPresent(), force);
-      }
+      
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
       return;
     }
+  }
+
+  /** This node has all that led to its view, so no round through the log is needed. */
+  private <T> T readHere(Supplier<T> reading) {
+    return Call.await(CompletableFuture.supplyAsync(reading, island.state().loop()));
+  }
+
+  private boolean hasChanged(Zone zone) {
+    Zone now = views.latest().zones().get(zone.apex());
+    return now == null || !now.head().equals(zone.head());
   }
 
   /** The file may be an old export of a zone that was published since, so a load hides nothing. */
@@ -245,15 +263,31 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void set(Call call) throws IOException {
     Name apex = Orders.zone(call);
-    var _ = orders.give(new OwnZoneCommand.SetBound(apex, bound(call)));
-    call.json(200, Map.of("zone", apex, "stale_after_s", bound(call) / 1000));
+    Map<String, Object> result = new LinkedHashMap<>(Map.of("zone", apex));
+    List<OwnZoneCommand> commands = new ArrayList<>();
+    if (call.parameter("updates").isPresent()) {
+      commands.add(new OwnZoneCommand.SetUpdates(apex, call.flag("updates")));
+      result.put("updates", call.flag("updates"));
+    }
+    if (call.parameter("stale_after_s").isPresent()) {
+      OwnZones.checkBound(bound(call));
+      commands.add(new OwnZoneCommand.SetBound(apex, bound(call)));
+      result.put("stale_after_s", bound(call) / 1000);
+    }
+    if (call.flag("incremental")) {
+      commands.add(new OwnZoneCommand.AllowSteps(apex));
+      result.put("incremental", true);
+    }
+    if (commands.isEmpty()) {
+      throw Refusal.invalid("give a staleness bound, whether to take updates, or incremental");
+    }
+    commands.forEach(orders::give);
+    call.json(200, result);
   }
 
   private void remove(Call call) throws IOException {
     Name apex = Orders.zone(call);
-    if (!call.flag("force")) {
-      guard.checkRemoval(apex);
-    }
+    
     int serial = orders.give(new OwnZoneCommand.Remove(apex));
     call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
   }
@@ -261,14 +295,12 @@ public final class ZoneRoutes implements RouteGroup {
   private void export(Call call) throws IOException {
     Zone zone = shownWhole(Orders.zone(call));
     boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
-    boolean confirms = call.header(RECEIPT) != null;
-    if (confirms && guard.notes(zone)) {
-      call.setHeader(RECEIPT, zone.head().epoch() + "-" + zone.head().sequence());
-    }
+    Base base = readHere(() -> lastUpdates.baseOf(zone));
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
     if (hidden) {
       out.write(ZoneText.HIDDEN_MARK + "\n");
     }
+    out.write(Base.MARK + base + "\n");
     out.write(zone.soa() + "\n");
     for (Name owner : zone.names()) {
       for (Rr record : zone.at(owner)) {
@@ -276,21 +308,6 @@ public final class ZoneRoutes implements RouteGroup {
       }
     }
     out.flush();
-    if (!confirms) {
-      guard.noteExport(zone);
-    }
-  }
-
-  private void exported(Call call) throws IOException {
-    Name apex = Orders.zone(call);
-    Matcher receipt = Pattern.compile("(\\d{1,18})-(\\d{1,18})").matcher(call.required("receipt"));
-    if (!receipt.matches() || !guard.notes(shownWhole(apex))) {
-      throw new Refusal(Refusal.Reason.INVALID, "this island gave no such receipt for " + apex);
-    }
-    long epoch = Long.parseLong(receipt.group(1));
-    long sequence = Long.parseLong(receipt.group(2));
-    var _ = orders.give(new OwnZoneCommand.Filed(apex, epoch, sequence, Filing.EXPORTED, false));
-    call.json(200, Map.of("zone", apex));
   }
 
   private Zone shownWhole(Name apex) {
@@ -300,12 +317,18 @@ public final class ZoneRoutes implements RouteGroup {
     }
     if (zone.info().withheld()
         && !orders.read(() -> island.feeds().isWithdrawn(zone))
-        && !guard.isRestoredInAMove(zone)) {
+        && !isWantedThoughWithheld(zone)) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           "the zone " + apex + " is withheld here; `interisland status` says why");
     }
     return zone;
+  }
+
+  /** An own zone that a restore holds back may be needed by its signer, or by its new origin. */
+  private boolean isWantedThoughWithheld(Zone zone) {
+    return isOwn(zone)
+        && (zone.info().barred() || readHere(() -> serials.hold(zone.apex()) == Hold.AWAITS_SIGNER));
   }
 
   private void rewind(Call call) throws IOException {
@@ -332,7 +355,7 @@ public final class ZoneRoutes implements RouteGroup {
     Zone zone = shownWhole(apex);
     Ledger ledger = island.ledger();
     long head = zone.head().sequence();
-    ZoneHistory history = new ZoneHistory(orders::read, ledger, apex);
+    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
     long oldest = history.oldest();
     long from =
         after.isEmpty()

@@ -61,7 +61,7 @@ public final class ZoneUpload {
     }
     if (format.equals("records")) {
       call.hold(2L * MAX_PART_BYTES);
-      return new ZoneText(readRecords(new DataInputStream(call.body()), apex), false);
+      return new ZoneText(readRecords(new DataInputStream(call.body()), apex), false, null);
     }
     ZoneText text = ZoneFiles.parseText(call.bytes(MAX_TEXT_BYTES), "body");
     Zone zone = text.zone();

@@ -8,6 +8,8 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
+          new SerialsStep(), //
+          new ReceiptsStep(), //
           new RelayStep());
 
   private Steps() {}

@@ -1,5 +1,7 @@
 package interisland.node.gateway;
 
+import interisland.origin.serial.CeilingWatch;
+import interisland.origin.serial.OwnSerials;
 import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
@@ -22,11 +24,9 @@ import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Notifier;
 import interisland.external.xfr.Refresher;
 import interisland.federation.trust.Curves;
-import interisland.origin.serial.ReusedSerials;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.origin.update.Updater;
-import interisland.origin.zones.Endings;
 import interisland.serve.dns.RequestDispatcher;
 import interisland.ticket.BatchingIssuer;
 import interisland.ticket.Journal;
@@ -125,7 +125,7 @@ public final class Gateway {
     counter = new TicketReader(island.tickets(), fence);
     transfers =
         new Transfers(
-            fence, island.ledger(), this::reuseOf, environment.state(), ports.background());
+            fence, island.ledger(), this::isReused, environment.state(), ports.background());
     refresher = new Refresher(state, island.upstream());
     SignedRequests exchange =
         new KeyedExchange(
@@ -148,10 +148,10 @@ public final class Gateway {
   }
 
   /** A history that the members dispute counts as reused, so that the zone is sent whole. */
-  private ReusedSerials.Reuse reuseOf(Name apex, int serial) {
-    return cluster.isInDoubt(Keyspace.LEDGER) || cluster.isInDoubt(Keyspace.SHOWN)
-        ? ReusedSerials.Reuse.KNOWN
-        : new Endings(island.state(), island.ledger()).reuseOf(apex, serial);
+  private boolean isReused(Name apex, int serial) {
+    return cluster.isInDoubt(Keyspace.LEDGER)
+        || cluster.isInDoubt(Keyspace.SERIALS)
+        || new OwnSerials(island.state(), island.ledger()).isReused(apex, serial);
   }
 
   /** Returns at once. The gateway refuses lookups until it has joined its island. */
@@ -173,6 +173,7 @@ public final class Gateway {
                           state.timekeeper().whenSure(this::joinFence);
                           state.start();
                           island.partials().start();
+new CeilingWatch(island.ceilings(), identity.self().name()).start();
                         }));
   }
 

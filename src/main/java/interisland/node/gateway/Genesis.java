@@ -1,5 +1,8 @@
 package interisland.node.gateway;
 
+import java.util.Optional;
+import interisland.origin.zones.LastUpdates;
+import interisland.origin.serial.Leaps;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -16,8 +19,6 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
-import interisland.origin.serial.RestoredSerials;
-import interisland.origin.zones.Endings;
 import interisland.replication.feed.Feeds;
 import interisland.replication.feed.SeedZone;
 import interisland.zone.Admission;
@@ -110,8 +111,8 @@ public record Genesis(
                       .create(
                           leap == 0
                               ? zone.built()
-                              : Restoration.withSerial(
-                                  zone.built(), Restoration.serial(zone.built()) + leap),
+                              : RestoredZones.withSerial(
+                                  zone.built(), RestoredZones.serial(zone.built()) + leap),
                           new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
                           epoch));
           if (leap != 0) {
@@ -123,14 +124,14 @@ public record Genesis(
             seed(made.feeds(), seededWith);
           }
           if (leap != 0) {
-            for (OwnZone zone : zones) {
-              RestoredSerials.note(
-                  made.state(), zone.built().apex(), null, Restoration.serial(zone.built()) + leap);
-            }
             made.transport().restored();
             made.feeds().restored();
             made.tickets().restored();
-            new Endings(made.state(), made.ledger()).leap(leap);
+            new Leaps(made.state(), made.ledger()).rebuilt(leap);
+          } else {
+            Zones founded = made.state().zones().snapshot();
+            LastUpdates files = new LastUpdates(store);
+            zones.forEach(zone -> files.added(requireNonNull(founded.get(zone.built().apex())), Optional.empty()));
           }
           orders.forEach(made.state()::applyAtFounding);
           made.state().finishEntry();

@@ -1,5 +1,6 @@
 package interisland.node.gateway;
 
+import interisland.origin.serial.Ceilings;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
@@ -25,6 +26,7 @@ public record Island(
     Ledger ledger,
     OwnSuffixes suffixes,
     UpdateSubject updates,
+    Ceilings ceilings,
     StreamTransport transport,
     Feeds feeds,
     Partials partials,
@@ -46,7 +48,8 @@ public record Island(
     Feeds feeds = new Feeds(state, ledger, transport, directory, suffixes);
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
-    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
+    Ceilings ceilings = state.add(new Ceilings(state, ledger));
+    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, ceilings, upstream::follows));
     state.add(feeds);
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
@@ -64,7 +67,7 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
     return new Island(
-        state, directory, ledger, suffixes, updates, transport, feeds, partials, tickets, upstream,
+        state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets, upstream,
         outside, ownZones);
   }
 }

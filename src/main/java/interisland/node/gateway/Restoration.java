@@ -14,12 +14,7 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
-import interisland.origin.serial.RestoredSerials;
-import interisland.origin.serial.RestoredSerials.Reached;
-import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.serial.SignerWaits;
-import interisland.origin.zones.Endings;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
@@ -40,8 +35,8 @@ import java.util.TreeSet;
  *
  * @param time the mission time of the restore
  * @param epoch that time, unless a wrong clock once gave the island a later epoch
- * @param leap how far each own zone's serial moves on; see {@link #leapAfter}
- * @param serials the operator's serials for some zones, in place of the leap
+ * @param leap 0 to put each own serial just past its ceiling, or the operator's distance instead
+ * @param serials the operator's serials for some zones, in place of either
  */
 public record Restoration(
     String island,
@@ -50,9 +45,6 @@ public record Restoration(
     List<Member> voters,
     int leap,
     Map<Name, Integer> serials) {
-  private static final long LEAST_LEAP = 100_000_000;
-  private static final long LEAP_A_SECOND = 100;
-
   public Restoration(
       String island, long time, List<Member> voters, int leap, Map<Name, Integer> serials) {
     this(island, time, time, voters, leap, serials);
@@ -89,22 +81,13 @@ public record Restoration(
       boolean logDamaged,
       List<Name> lostHistory) {}
 
-  /**
-   * A leap past any serial that an island is likely to have issued in this long since its backup.
-   * It grows with time, so that a second restore from one backup passes the first.
-   */
-  public static int leapAfter(long elapsedMs) {
-    return Math.clamp(
-        LEAST_LEAP + elapsedMs / 1000 * LEAP_A_SECOND, (int) LEAST_LEAP, Serials.MAX_LEAP);
-  }
-
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
     Salvager salvager = new Salvager(island, disk, curves);
     Path checkpoint = Salvage.of(disk, salvager::machine, salvager);
     IslandState state = salvager.state();
     Map<Name, Integer> serials = new TreeMap<>();
-    ownZones(state).forEach(zone -> serials.put(zone.apex(), serial(zone)));
+    RestoredZones.whole(state).forEach(zone -> serials.put(zone.apex(), RestoredZones.serial(zone)));
     return new Salvaged(
         checkpoint,
         state.epoch(),
@@ -134,25 +117,15 @@ public record Restoration(
               state.found(epoch, time);
               made.feeds().restoring();
               made.suffixes().pause();
-              Endings endings = new Endings(state, made.ledger());
-              for (Name apex : endings.removed()) {
-                RestoredSerials.note(
-                    state,
-                    apex,
-                    new Reached(endings.lastSerial(apex).orElseThrow(), endings.lastEpoch(apex)),
-                    null);
-              }
-              ownZones(state).forEach(zone -> renewed.add(renew(made, zone)));
               // The feeds list each zone in the epoch that it has by then.
-              made.outside().leap(leap);
+              renewed.addAll(RestoredZones.renew(made, leap, serials));
               made.transport().restored();
               made.feeds().restored();
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
-              made.upstream().restored();
-              Overrides.advance(state.zones(), time, leap);
-              endings.leap(leap);
+              made.upstream().compareWhole();
+              
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()
@@ -170,67 +143,12 @@ public record Restoration(
           "the new epoch %d must be later than the old, %d; check the clock, and if it is right give --after-epoch %2$d"
               .formatted(epoch, state.epoch()));
     }
-    Set<Name> unknown = new TreeSet<>(serials.keySet());
-    ownZones(state).forEach(zone -> unknown.remove(zone.apex()));
-    if (!unknown.isEmpty()) {
-      throw new Refusal(
-          Refusal.Reason.NOT_FOUND, "a serial is given for " + unknown + ", no zone of " + island);
-    }
-    for (Zone zone : ownZones(state)) {
-      if (serials.containsKey(zone.apex()) && !SerialGuard.isNumberedBy(island, zone)) {
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            "in the backup %s follows a primary, which gives it its serials; leave out its --serial"
-                .formatted(zone.apex()));
-      }
-    }
-  }
-
-  private Renewed renew(Island made, Zone zone) {
-    // A primary elsewhere owns the serial of a zone that follows it, and must confirm it first.
-    boolean waits = !SerialGuard.isNumberedBy(island, zone);
-    int next = serials.getOrDefault(zone.apex(), serial(zone) + (waits ? 0 : leap));
-    if (next != serial(zone)) {
-      Admission.checkUnsigned(
-          zone,
-          "give --serial %s=%s, and then `zone load` it signed with a serial above any that was served, with --force if more than its signatures differ. Until then its names miss"
-              .formatted(zone.apex(), Integer.toUnsignedString(serial(zone))));
-    }
-    if (SerialGuard.isNumberedBy(island, zone) && Admission.isSigned(zone)) {
-      SignerWaits.begin(made.state().store(), zone.apex());
-      waits = true;
-    } else if (serials.containsKey(zone.apex())) {
-      ReusedSerials.suspect(made.state(), zone.apex(), next);
-    }
-    made.ledger().create(withSerial(zone, next), zone.info().withWithheld(waits), epoch);
-    RestoredSerials.note(
-        made.state(), zone.apex(), new Reached(serial(zone), zone.head().epoch()), next);
-    return new Renewed(zone.apex(), serial(zone), next);
-  }
-
-  static Zone withSerial(Zone zone, int serial) {
-    ZoneEditor.Builder builder = new ZoneBuilder(zone.apex());
-    builder.add(Serials.with(requireNonNull(zone.soa()), serial));
-    for (Name owner : zone.names()) {
-      zone.at(owner).forEach(builder::add);
-    }
-    return builder.finish();
+    RestoredZones.check(state, serials);
   }
 
   private byte[] digest(IslandState state) {
     ByteWriter input = new ByteWriter().text(island).u64(epoch).u8(ReplicatedMachine.NEWEST_FORMAT);
-    ownZones(state).forEach(zone -> input.sized(zone.head().chain()));
+    RestoredZones.whole(state).forEach(zone -> input.sized(zone.head().chain()));
     return Sha256.of(input.toBytes());
-  }
-
-  private static List<Zone> ownZones(IslandState state) {
-    return state.zones().snapshot().all().stream()
-        .filter(zone -> zone.whole() && zone.info().origin().equals(state.island()))
-        .sorted(Comparator.comparing(Zone::apex))
-        .toList();
-  }
-
-  static int serial(Zone zone) {
-    return Serials.of(requireNonNull(zone.soa()));
   }
 }

@@ -44,15 +44,18 @@ public final class RecoveryRoutes implements RouteGroup {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
   private final Gateway gateway;
+  private final CeilingRoutes ceilings;
   private final Semaphore backups = new Semaphore(MAX_BACKUPS);
 
   public RecoveryRoutes(Gateway gateway) {
     this.gateway = gateway;
+    ceilings = new CeilingRoutes(gateway.island());
   }
 
   @Override
   public void addTo(Router router) {
     router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
+    ceilings.addTo(router);
   }
 
   private void members(Call call) throws IOException {
@@ -98,6 +101,7 @@ public final class RecoveryRoutes implements RouteGroup {
       throw new Refusal(Refusal.Reason.TOO_MANY, MAX_BACKUPS + " backups are under way already");
     }
     try {
+      ceilings.beforeBackup();
       IslandState state = gateway.island().state();
       long now = state.clock().now();
       try (PinnedCheckpoint pinned = pin()) {

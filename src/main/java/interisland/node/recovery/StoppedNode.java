@@ -27,7 +27,7 @@ public final class StoppedNode implements AutoCloseable {
    *
    * @param epoch what the first node printed; null on that node
    * @param afterEpoch an epoch that the new one must pass, whatever the time; or 0
-   * @param leap in place of {@link Restoration#leapAfter}
+   * @param leap how far each serial moves on, in place of passing its ceiling
    */
   public record Choices(
       @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
@@ -119,7 +119,7 @@ public final class StoppedNode implements AutoCloseable {
   private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
     long now = config.clock().now();
     long epoch = choices.epoch() == null ? now : choices.epoch();
-    // The usual leap goes by the state's age, which is then unknown.
+    // Ceilings rise with the state's age, which is then unknown.
     if (epoch < asOf && choices.leap() == null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
@@ -132,7 +132,7 @@ public final class StoppedNode implements AutoCloseable {
           Refusal.Reason.INVALID,
           "the epoch " + epoch + " is in the future; give the one that the first node printed");
     }
-    int leap = choices.leap() == null ? Restoration.leapAfter(epoch - asOf) : choices.leap();
+    int leap = choices.leap() == null ? 0 : choices.leap();
     // The step grows with time, so that a second restore from one backup passes the first.
     long step = 1 + Math.max(0, epoch - asOf) / 1000;
     long later = Math.max(epoch, choices.afterEpoch() + step);

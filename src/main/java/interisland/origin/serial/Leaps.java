@@ -114,7 +114,7 @@ public final class Leaps {
       } else {
         next = line.serial(target);
         record.line = line.countedFrom(target);
-        record.release();
+        record.hold = null;
       }
     }
     record.restored = new Restored(state.epoch(), new Reached(serial, zone.head().epoch()), next);

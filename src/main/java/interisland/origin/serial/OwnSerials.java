@@ -39,26 +39,14 @@ public final class OwnSerials {
     store = state.store();
   }
 
-  /** The bounds of a zone that the island numbers, and that is at this serial. */
-  public static SerialLimit limit(StateContext state, Name apex, int serial) {
-    IslandSerials island = IslandSerials.read(state);
-    ApexSerials record = ApexSerials.read(state.store(), apex);
-    Line line = record.line;
-    if (line == null) {
-      line = island.lineOfUnchanged(serial);
-      record.line = line;
-      record.write(state.store(), apex);
-    }
-    return new SerialLimit(state.store(), apex, line, record.hold, island, island.now(state));
-  }
-
-  /** How far a zone leaps if no ceiling tells what a lost life of the island gave it. */
-  public static long leapOfUnknown(StateContext state) {
-    return IslandSerials.read(state).unknown.floor();
-  }
-
   public @Nullable Hold hold(Name apex) {
     return ApexSerials.read(store, apex).hold;
+  }
+
+  /** Whether a restore or a rebuilding of this epoch gave the zone its first serial. */
+  public boolean wasRestored(Name apex) {
+    Restored restored = ApexSerials.read(store, apex).restored;
+    return restored != null && restored.epoch() == state.epoch() && restored.first() != null;
   }
 
   /** Whether a secondary that has this serial may have it with other records. */
@@ -79,15 +67,22 @@ public final class OwnSerials {
 
   private OptionalInt lastSerial(Name apex, ApexSerials record) {
     LastShown shown = shownSince(apex, record);
+    Ending ending = record.ending;
+    OptionalInt here =
+        shown != null
+            ? OptionalInt.of(shown.serial())
+            : ending != null ? OptionalInt.of(ending.serial()) : OptionalInt.empty();
     Integer inherited = record.inherited;
-    if (inherited != null) {
-      boolean passed = shown != null && Serials.isNewer(shown.serial(), inherited);
-      return OptionalInt.of(passed ? requireNonNull(shown).serial() : inherited);
+    if (inherited == null) {
+      return here;
     }
-    if (shown != null) {
-      return OptionalInt.of(shown.serial());
-    }
-    return record.ending == null ? OptionalInt.empty() : OptionalInt.of(record.ending.serial());
+    // What this island had may be so old that it looks newer. If so, it is above the ceiling.
+    long ahead = Line.distance(inherited, here.orElse(inherited));
+    Line line = requireNonNull(record.line);
+    boolean later =
+        ahead > 0
+            && line.height(inherited) + ahead <= line.ceiling(IslandSerials.read(state).now(state));
+    return later ? here : OptionalInt.of(inherited);
   }
 
   /** This island's epoch that made {@link #lastSerial}, if one is known to have. */
@@ -128,7 +123,7 @@ public final class OwnSerials {
     Line line = lineOfVacant(apex, record);
     long leap =
         line == null || last.isEmpty()
-            ? leapOfUnknown(state)
+            ? IslandSerials.read(state).unknown.floor()
             : Math.max(0, line.floor() - line.height(last.getAsInt()) - 1);
     if (leap >= Integer.MAX_VALUE) {
       throw new Refusal(
@@ -147,6 +142,11 @@ public final class OwnSerials {
   public long firstSequence(Name apex) {
     Ending ending = ApexSerials.read(store, apex).ending;
     return ending == null ? 0 : ending.sequence() + 1;
+  }
+
+  /** Whether the next zone at an apex goes on from another origin's. */
+  public boolean isInherited(Name apex) {
+    return ApexSerials.read(store, apex).inherited != null;
   }
 
   /** Adds a zone that the island numbers. Refuses one whose serial is above the apex's ceiling. */

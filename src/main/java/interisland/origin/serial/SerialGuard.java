@@ -35,19 +35,11 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class SerialGuard implements StateModule<Rewind> {
-  private static final String ALARM = "older-serial";
-  private static final String HELD_BACK_ALARM = "formed-again";
-
-  private static final String SIGNER_ALARM = "awaits-signer";
-
   private final StateContext replica;
   private final Predicate<Name> barsOwn;
   private final Consumer<Name> released;
-  private final Map<String, NavigableSet<Name>> barredByOrigin = new TreeMap<>();
-  private final NavigableSet<Name> heldBack = new TreeSet<>();
-  private final NavigableSet<Name> awaitingSigner = new TreeSet<>();
-
-  private final Set<String> alarmsDue = new TreeSet<>();
+  private final OwnSerials serials;
+  private final HoldAlarms holds;
   private Set<Name> changed = new HashSet<>();
 
   /** The zones as the last log entry left them. */
@@ -62,6 +54,8 @@ public final class SerialGuard implements StateModule<Rewind> {
     this.barsOwn = barsOwn;
     this.replica = replica;
     this.released = released;
+    serials = new OwnSerials(replica, ledger);
+    holds = new HoldAlarms(replica);
     before = replica.zones().snapshot();
     replica.zones().onChange(apex -> changed.add(apex));
     ledger.listen(
@@ -85,9 +79,9 @@ public final class SerialGuard implements StateModule<Rewind> {
     LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
     boolean earlierCopy =
         justNow != null && !isOwn(zone) && !zone.info().barred() && justNow.follows(zone);
-    if (last != null && !earlierCopy) {
-      ReusedSerials.note(
-          replica.store(), apex, Serials.of(requireNonNull(zone.soa())), last.serial());
+    int first = OwnSerials.serialOf(zone);
+    if (last != null && !earlierCopy && Serials.isAtLeast(last.serial(), first)) {
+      serials.change(apex, record -> record.noteReuse(first, last.serial()));
     }
   }
 
@@ -116,8 +110,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   @Override
   public Object apply(Rewind rewind) {
     List<Name> freed =
-        Stream.concat(barredByOrigin.values().stream(), Stream.of(heldBack, awaitingSigner))
-            .flatMap(Set::stream)
+        holds.withheld().stream()
             .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))
             .toList();
     freed.forEach(apex -> LastShown.forget(replica.store(), apex));
@@ -125,7 +118,12 @@ public final class SerialGuard implements StateModule<Rewind> {
       Zone zone = replica.zones().snapshot().get(apex);
       if (zone != null && isHeldBack(replica.island(), zone)) {
         replica.zones().setInfo(apex, zone.info().withWithheld(false));
-        ReusedSerials.suspect(replica, apex, Serials.of(requireNonNull(zone.soa())));
+        serials.change(
+            apex,
+            record -> {
+              record.release();
+              record.sentWhole = true;
+            });
       }
     }
     changed.addAll(freed);
@@ -136,19 +134,17 @@ public final class SerialGuard implements StateModule<Rewind> {
   public void reload() {
     before = replica.zones().snapshot();
     changed = new HashSet<>();
-    alarmsDue.addAll(barredByOrigin.keySet());
-    barredByOrigin.clear();
-    heldBack.clear();
-    awaitingSigner.clear();
-
-    before.all().forEach(zone -> index(zone, true));
-    showAlarms();
+    holds.withheld().forEach(holds::remove);
+    before.all().forEach(this::index);
+    holds.show();
   }
 
   @Override
   public void finishEntry() {
-    awaitingSigner.stream().filter(changed::contains).forEach(this::endWaitIfSigned);
-
+    changed.stream()
+        .filter(apex -> holds.holdOf(apex) == Hold.AWAITS_SIGNER)
+        .sorted()
+        .forEach(this::endWaitIfSigned);
     Zones now = replica.zones().snapshot();
     if (!changed.isEmpty()) {
       List<Name> shownAgain = new ArrayList<>();
@@ -161,24 +157,27 @@ public final class SerialGuard implements StateModule<Rewind> {
       changed = new HashSet<>();
       now = replica.zones().snapshot();
       for (Name apex : judged) {
-        index(before.get(apex), false);
-        index(now.get(apex), true);
+        holds.remove(apex);
+        index(now.get(apex));
       }
       changed.clear();
       // Nodes may have heard of the changes in different orders.
       shownAgain.stream().sorted().forEach(released);
-      showAlarms();
+      holds.show();
     }
     before = now;
   }
 
-  /** The wait also ends if the zone was removed or rewound. */
   private void endWaitIfSigned(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
-    if (zone == null || !isHeldBack(replica.island(), zone)) {
-      SignerWaits.end(replica.store(), apex);
-    } else if (SignerWaits.isEndedBy(requireNonNull(before.get(apex)), zone)) {
-      SignerWaits.end(replica.store(), apex);
+    ApexSerials record = ApexSerials.read(replica.store(), apex);
+    Line line = record.line;
+    if (zone != null
+        && line != null
+        && record.hold == Hold.AWAITS_SIGNER
+        && line.height(OwnSerials.serialOf(zone)) >= line.floor()) {
+      record.release();
+      record.write(replica.store(), apex);
       replica.zones().setInfo(apex, zone.info().withWithheld(false));
     }
   }
@@ -218,72 +217,15 @@ public final class SerialGuard implements StateModule<Rewind> {
     return zone.info().origin().equals(replica.island());
   }
 
-  private void index(@Nullable Zone zone, boolean present) {
+  private void index(@Nullable Zone zone) {
+    Hold hold = null;
     if (zone != null && isHeldBack(replica.island(), zone)) {
-      heldBack.remove(zone.apex());
-      awaitingSigner.remove(zone.apex());
-      if (present) {
-        (SignerWaits.has(replica.store(), zone.apex()) ? awaitingSigner : heldBack)
-            .add(zone.apex());
-      }
+      hold = serials.hold(zone.apex());
+    } else if (zone != null && zone.info().barred() && !isOwn(zone)) {
+      hold = Hold.OLDER_SERIAL;
     }
-    if (zone != null && zone.info().barred() && !isOwn(zone)) {
-      Set<Name> zones = barredByOrigin.computeIfAbsent(zone.info().origin(), _ -> new TreeSet<>());
-      var _ = present ? zones.add(zone.apex()) : zones.remove(zone.apex());
-      alarmsDue.add(zone.info().origin());
+    if (zone != null && hold != null) {
+      holds.add(zone.apex(), zone.info().origin(), hold);
     }
-  }
-
-  private void showAlarms() {
-    barredByOrigin.values().removeIf(Set::isEmpty);
-    for (String origin : alarmsDue) {
-      NavigableSet<Name> zones = barredByOrigin.get(origin);
-      if (zones == null) {
-        replica.alarms().clear(ALARM, origin);
-      } else {
-        replica.alarms().raise(ALARM, origin, cause(origin, zones));
-      }
-    }
-    alarmsDue.clear();
-    if (awaitingSigner.isEmpty()) {
-      replica.alarms().clear(SIGNER_ALARM, replica.island());
-    } else {
-      replica
-          .alarms()
-          .raise(
-              SIGNER_ALARM,
-              replica.island(),
-              ("this island was restored, and the serials of %d signed zone(s), among them %s, could not leap, so their names miss."
-                      + " `zone load` each, signed with a serial above any that was served, with --force if more than its signatures differ."
-                      + " `interisland rewind %2$s` shows one as it is")
-                  .formatted(awaitingSigner.size(), awaitingSigner.first()));
-    }
-    if (heldBack.isEmpty()) {
-      replica.alarms().clear(HELD_BACK_ALARM, replica.island());
-    } else {
-      replica
-          .alarms()
-          .raise(
-              HELD_BACK_ALARM,
-              replica.island(),
-              ("this island ran before it was formed, so clients may have seen later serials. %d zone(s), among them %s, miss and take no updates."
-                      + " Restore the island, or form it with --rebuilt; or `zone remove` each and `zone add` it from another island's export."
-                      + " `interisland rewind %2$s` shows one as it is")
-                  .formatted(heldBack.size(), heldBack.first()));
-    }
-  }
-
-  private String cause(String origin, NavigableSet<Name> zones) {
-    Name apex = zones.first();
-    Rr soa = requireNonNull(requireNonNull(replica.zones().snapshot().get(apex)).soa());
-    return ("%s%s is at serial %s, but this island has shown %s, so its names miss."
-            + " Raise the serial at %s, or accept it with `interisland rewind %1$s`")
-        .formatted(
-            apex,
-            zones.size() > 1 ? " (one of " + zones.size() + " zones)" : "",
-            Integer.toUnsignedString(Serials.of(soa)),
-            Integer.toUnsignedString(
-                requireNonNull(LastShown.read(replica.store(), apex)).serial()),
-            origin);
   }
 }

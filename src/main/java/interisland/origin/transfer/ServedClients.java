@@ -8,40 +8,17 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 
-/**
- * What this node has sent to secondaries in answer to an IXFR. After a leap that may have been
- * short, a serial is taken for one of the present history only from those that were sent a whole
- * zone. A secondary that is forgotten takes the whole zone again. The state loop owns it.
- */
+/** The secondaries that keep asking for steps across the wrap of serials. The state loop owns it. */
 final class ServedClients {
   private static final int MOST = 100_000;
   private static final int TRIES_ACROSS_THE_WRAP = 2;
 
   private record Client(Name apex, InetAddress address, Optional<String> key) {}
 
-  private final SequencedMap<Client, Integer> sent = new LinkedHashMap<>(16, 0.75f, true);
-
   private record Start(Client client, int serial) {}
 
   /** How often the steps across the wrap of serials were begun. */
   private final SequencedMap<Start, Integer> crossings = new LinkedHashMap<>(16, 0.75f, true);
-
-  /**
-   * Whether the client has moved on since it was sent the whole zone. If not, it is taken to be
-   * sent that now. A transfer that fails leaves it at an older serial, so it is sent another.
-   */
-  boolean vouchFor(KeyedRequest request, int theirs, int ours) {
-    Client client = client(request);
-    Integer whole = sent.get(client);
-    if (whole != null && Serials.isAtLeast(theirs, whole)) {
-      return true;
-    }
-    if (Serials.isNewer(ours, theirs)) {
-      sent.put(client, ours);
-      trim(sent);
-    }
-    return false;
-  }
 
   /**
    * Counts a try as it begins, since NSD rejects steps across the wrap and may hang up at them.
@@ -57,7 +34,9 @@ final class ServedClients {
       crossings.remove(start);
       return false;
     }
-    trim(crossings);
+    if (crossings.size() > MOST) {
+      crossings.pollFirstEntry();
+    }
     return true;
   }
 
@@ -66,11 +45,5 @@ final class ServedClients {
         request.apex(),
         request.replies().client(),
         Optional.ofNullable(request.signer()).flatMap(Signer::grant).map(Grant::holder));
-  }
-
-  private static void trim(SequencedMap<?, ?> map) {
-    if (map.size() > MOST) {
-      map.pollFirstEntry();
-    }
   }
 }

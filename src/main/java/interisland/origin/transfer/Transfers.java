@@ -10,7 +10,6 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
@@ -23,7 +22,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.SOARecord;
@@ -39,7 +38,7 @@ public final class Transfers {
 
   private final Views views;
   private final Ledger ledger;
-  private final BiFunction<Name, Integer, Reuse> reused;
+  private final BiPredicate<Name, Integer> reused;
   private final Executor stateLoop;
   private final Executor background;
   private final TransferPlaces places;
@@ -52,7 +51,7 @@ public final class Transfers {
   public Transfers(
       Views views,
       Ledger ledger,
-      BiFunction<Name, Integer, Reuse> reused,
+      BiPredicate<Name, Integer> reused,
       Loop stateLoop,
       Executor background) {
     this.reused = reused;
@@ -172,7 +171,7 @@ public final class Transfers {
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
   private OptionalLong sequenceOf(KeyedRequest request, Zone zone, int serial) {
-    if (!isInHistory(zone) || !isOfThisHistory(request, zone, serial)) {
+    if (!isInHistory(zone) || reused.test(zone.apex(), serial)) {
       return OptionalLong.empty();
     }
     OptionalLong found = ledger.sequenceOf(zone.apex(), serial);
@@ -183,14 +182,6 @@ public final class Transfers {
     return usable && clients.mayTrySteps(request, serial, Serials.of(soa(zone)))
         ? found
         : OptionalLong.empty();
-  }
-
-  private boolean isOfThisHistory(KeyedRequest request, Zone zone, int serial) {
-    return switch (reused.apply(zone.apex(), serial)) {
-      case NONE -> true;
-      case UNLIKELY -> clients.vouchFor(request, serial, Serials.of(soa(zone)));
-      case POSSIBLE, KNOWN -> false;
-    };
   }
 
   /**

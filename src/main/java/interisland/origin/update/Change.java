@@ -63,16 +63,21 @@ final class Change {
   private @Nullable Map<Name, Integer> vanishing;
   private Rr soa;
 
-  /** The island's format settles the rules, so that all its nodes reach the same result. */
+  
   Change(Draft draft) {
     this.draft = draft;
-
     soa = draft.soa();
     apex = soa.owner();
   }
 
   Rr soa() {
     return soa;
+  }
+
+  /** The zone's serial after these edits, if they change anything. */
+  int nextSerial() {
+    int serial = Serials.of(soa);
+    return serial == Serials.of(draft.soa()) ? serial + 1 : serial;
   }
 
   /** Takes an SOA's fields. Its serial stands only if it is newer than the zone's. */
@@ -133,13 +138,12 @@ final class Change {
   /** The same for the last step of a large transaction. */
   void apply(Signatures.Earlier earlier) {
     Delta delta = exact(this::judgeDname);
-    int serial = Serials.of(draft.soa());
     if (!delta.deletes().isEmpty()
         || !delta.adds().isEmpty()
         || !soa.equals(draft.soa())
         || draft.pieces() > 0) {
       Signatures.check(draft, soa, delta, this::standing, earlier);
-      Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
+      Rr next = Serials.with(soa, nextSerial());
       draft.apply(new Delta(next, delta.deletes(), delta.adds()));
     }
   }
@@ -159,7 +163,7 @@ final class Change {
     }
   }
 
-  /** The table does not count the apex's children, so from format 4 the zone's size stands in. */
+  /** The table does not count the apex's children, so the zone's size stands in. */
   private boolean goesBySize(Name owner) {
     return owner.equals(apex);
   }

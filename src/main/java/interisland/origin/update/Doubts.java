@@ -15,8 +15,7 @@ import org.xbill.DNS.Type;
 
 /**
  * What a large transaction's pieces leave to be judged on its result, since a later piece may empty
- * a DNAME's subtree, or make the zone signed or unsigned. Nothing is stored before format 4: there
- * a piece's DNAMEs are judged at once, and its signatures never. The state loop owns this.
+ * a DNAME's subtree, or make the zone signed or unsigned.  The state loop owns this.
  */
 final class Doubts {
   private static final byte[] SIGNATURES = Keyspace.UPDATE.key(1).toBytes();

@@ -101,13 +101,16 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     return weight;
   }
 
+  List<Rr> additions() {
+    return updates.stream().filter(item -> item.dclass() == DClass.IN).map(Item::record).toList();
+  }
+
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
-  int applyTo(Draft draft, Consumer<Change> check) {
-    int rcode = check(draft);
+  int applyTo(OpenZone open) {
+    int rcode = check(open.draft);
     if (rcode == Rcode.NOERROR) {
-      Change change = over(draft);
-      check.accept(change);
-      change.apply();
+      Change change = over(open.draft);
+      open.update(change, change::apply);
     }
     return rcode;
   }

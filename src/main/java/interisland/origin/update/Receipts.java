@@ -33,21 +33,13 @@ final class Receipts {
   private static final Duration MARGIN = Duration.ofMinutes(5);
 
   /**
-   * A signature's time is in seconds, so a client that makes one change twice with one message ID
-   * may send the same bytes for a second. The other second is for their journey.
-   */
-  private static final Duration TWINS_WITHIN = Duration.ofSeconds(2);
-
-  /**
    * What a request's receipt is made from.
    *
    * @param minute when its signature ends, by its client's clock
    * @param connection see {@link Updater#update}
    * @param keepMs in elapsed time, which no clock's error moves
-   * @param cameAt the mission time at which its gateway took it
-   * @param twinsMs {@link #TWINS_WITHIN} in mission time
    */
-  record Stub(long minute, byte[] mac, long connection, long keepMs, long cameAt, long twinsMs) {
+  record Stub(long minute, byte[] mac, long connection, long keepMs) {
     /** A signature is accepted from one fudge before its time until one after. */
     static Stub of(TSIGRecord signature, long connection, MissionClock clock) {
       Duration fudge = signature.getFudge();
@@ -55,17 +47,15 @@ final class Receipts {
           signature.getTimeSigned().plus(fudge).getEpochSecond() / 60,
           Arrays.copyOf(signature.getSignature(), MAC_BYTES),
           connection,
-          clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()),
-          clock.now(),
-          clock.during(TWINS_WITHIN.toMillis()));
+          clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()));
     }
 
     static Stub read(ByteReader in) {
-      return new Stub(in.varint(), in.raw(MAC_BYTES), in.u64(), in.varint(), in.u64(), in.varint());
+      return new Stub(in.varint(), in.raw(MAC_BYTES), in.u64(), in.varint());
     }
 
     void write(ByteWriter out) {
-      out.varint(minute).raw(mac).u64(connection).varint(keepMs).u64(cameAt).varint(twinsMs);
+      out.varint(minute).raw(mac).u64(connection).varint(keepMs);
     }
   }
 
@@ -94,7 +84,7 @@ final class Receipts {
   /**
    * Gives the request's first result, an rcode or a refusal, and applies it only if it has none. No
    * client resends on one TCP connection, so the same bytes on the first one's are a new update.
-   * Bytes that follow closely may be either, and get the first rcode only if that is still true.
+   * Elsewhere they may be either: a client that makes one change twice in a second, with one message ID, signs the same bytes, and may send them at any time. So they get the first rcode only if that is still true.
    */
   Object once(Stub stub, Supplier<Object> apply, IntPredicate stillTrue) {
     byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();
@@ -107,25 +97,21 @@ final class Receipts {
     if (connection != Updater.NO_CONNECTION && connection == stub.connection()) {
       return keep(key, stub, apply.get());
     }
-    boolean mayBeNew = stub.cameAt() - in.u64() < stub.twinsMs();
+    
     Object first =
         in.remaining() == 0
             ? Rcode.NOERROR
             : Cbor.decode(in.raw(in.remaining()), Outcome.class).result();
-    if (!mayBeNew || !(first instanceof Integer rcode) || stillTrue.test(rcode)) {
+    if ( !(first instanceof Integer rcode) || stillTrue.test(rcode)) {
       return first;
     }
-    // Whatever repeats these bytes from now on may be repeating the update that is refused here.
-    byte[] doubted = row.clone();
-    ByteBuffer.wrap(doubted).putLong(Long.BYTES, Long.MAX_VALUE);
-    replica.store().put(key, doubted);
     return new Refusal(
         Refusal.Reason.UNAVAILABLE,
         "the same signed bytes came before, and were not applied again; if this is a new update, give it another message ID");
   }
 
   private Object keep(byte[] key, Stub stub, Object result) {
-    ByteWriter receipt = new ByteWriter().u64(stub.connection()).u64(stub.cameAt());
+    ByteWriter receipt = new ByteWriter().u64(stub.connection());
     if (!result.equals(Rcode.NOERROR)) {
       receipt.raw(Cbor.encode(Outcome.of(result)));
     }

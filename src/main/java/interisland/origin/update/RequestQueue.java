@@ -36,13 +36,14 @@ final class RequestQueue {
       long weight,
       Set<Name> zones,
       long connection,
+      CompletableFuture<?> ready,
       CompletableFuture<Object> result) {}
 
   private final StateContext replica;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
   /**
-   * Requests that wait for a large transaction in one of their zones, and those that follow one on
+   * Requests that wait for a large transaction in one of their zones or for room for a jump, and those that follow one on
    * its connection.
    */
   private final Deque<Waiting> held = new ArrayDeque<>();
@@ -73,8 +74,12 @@ final class RequestQueue {
         "the disk is nearly full, so updates are refused until space is freed");
   }
 
-  /** The requests of one connection apply in the order submitted. See {@link Updater#update}. */
-  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones, long connection) {
+  /**
+   * The requests of one connection apply in the order submitted. See {@link Updater#update}.
+   *
+   * @param ready must have ended before the request is proposed
+   */
+  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones, long connection, CompletableFuture<?> ready) {
     if (replica.log().diskNearlyFull()) {
       return CompletableFuture.failedFuture(diskFull());
     }
@@ -84,7 +89,7 @@ final class RequestQueue {
         return CompletableFuture.failedFuture(
             new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
       }
-      waiting.add(new Waiting(request, weight, zones, connection, result));
+      waiting.add(new Waiting(request, weight, zones, connection, ready, result));
     }
     proposeMore();
     return result;
@@ -126,7 +131,7 @@ final class RequestQueue {
     if (busy != null && request.zones().contains(busy)) {
       heldZones.add(busy);
     }
-    if (Collections.disjoint(heldZones, request.zones())
+    if (request.ready().isDone() && Collections.disjoint(heldZones, request.zones())
         && !heldConnections.contains(request.connection())) {
       return false;
     }

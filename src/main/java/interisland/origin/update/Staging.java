@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import java.util.function.Function;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
@@ -24,7 +25,7 @@ final class Staging {
   /** The leader drops an upload that has been silent for this many of its turns, about 15 s. */
   private static final int SILENT_TURNS = 150;
 
-  /** And after about 2 s if another waits. From format 4, its node then begins again if alive. */
+  /** And after about 2 s if another waits. Its node then begins again if alive. */
   private static final int SILENT_TURNS_IF_WANTED = 20;
 
   /**
@@ -65,7 +66,7 @@ final class Staging {
   private final StateContext replica;
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
-  private final Consumer<Change> checkShowable;
+  private final Function<Draft, OpenZone> opener;
   private final Doubts doubts;
   private final LeaderTask expiry;
   private @Nullable Slot slot;
@@ -77,8 +78,8 @@ final class Staging {
       StateContext replica,
       Ledger ledger,
       Consumer<Name> checkUpdatable,
-      Consumer<Change> checkShowable) {
-    this.checkShowable = checkShowable;
+      Function<Draft, OpenZone> opener) {
+    this.opener = opener;
     this.replica = replica;
     this.ledger = ledger;
     this.checkUpdatable = checkUpdatable;
@@ -120,10 +121,10 @@ final class Staging {
         save(old.after(0, draft));
         return 0;
       }
-      Change change = Transaction.read(new ByteReader(part.bytes())).over(draft);
+      Transaction transaction = Transaction.read(new ByteReader(part.bytes()));
+      Change change = transaction.over(draft);
       if (part.last()) {
-        checkShowable.accept(change);
-        doubts.settle(draft, change);
+        opener.apply(draft).take(transaction, change, () -> doubts.settle(draft, change));
         ledger.commit(draft);
         save(null);
         return new Applied(1, Map.of(old.zone(), Serials.of(draft.soa())), null);

@@ -17,7 +17,8 @@ import org.xbill.DNS.Type;
  * absent record or adding a present one does nothing, a deletion ignores the TTL, and an addition
  * gives its TTL to its whole set.
  *
- * @param base if not empty, the chain hash of the only version that it may be applied to
+ * @param base empty for an update. For the load of a file, the chain hash of the only version that
+ *     it may be applied to
  */
 public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] base) {
   private static final byte[] ANY_BASE = {};
@@ -28,6 +29,10 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
 
   static Transaction read(ByteReader in) {
     return new Transaction(Name.fromWire(in.sized()), Rr.readList(in), Rr.readList(in), in.sized());
+  }
+
+  boolean isLoad() {
+    return base.length > 0;
   }
 
   /** Its size, as {@link Pieces#bytes} counts. */
@@ -43,7 +48,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
 
   /** Gathers its edits, which are yet to be applied. */
   Change over(Draft draft) {
-    if (base.length > 0 && !Arrays.equals(base, draft.head().chain())) {
+    if (isLoad() && !Arrays.equals(base, draft.head().chain())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the zone "

@@ -1,5 +1,10 @@
 package interisland.origin.update;
 
+import java.util.function.Function;
+import interisland.origin.zones.LastUpdates;
+import interisland.origin.serial.SerialLimits;
+import interisland.origin.serial.Headroom;
+import interisland.origin.serial.Ceilings;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -10,7 +15,6 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.serial.SignerWaits;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Claim;
@@ -31,18 +35,26 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final Predicate<Name> followsPrimary;
   private final Staging staging;
   private final Receipts receipts;
+  private final Headroom headroom;
+  private final LastUpdates lastUpdates;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
-  public UpdateSubject(StateContext replica, Ledger ledger, Predicate<Name> followsPrimary) {
+  public UpdateSubject(StateContext replica, Ledger ledger, Ceilings ceilings, Predicate<Name> followsPrimary) {
+    headroom = new Headroom(ceilings);
+    lastUpdates = new LastUpdates(replica.store());
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
-    staging = new Staging(replica, ledger, this::checkUpdatable, this::checkShowable);
+    staging = new Staging(replica, ledger, this::checkUpdatable, draft -> open(draft, new SerialLimits(replica)));
     receipts = new Receipts(replica);
   }
 
   StateContext replica() {
     return replica;
+  }
+
+  Headroom headroom() {
+    return headroom;
   }
 
   Staging staging() {
@@ -88,33 +100,35 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   }
 
   private List<Object> apply(List<byte[]> requests) {
-    Map<Name, Draft> drafts = new LinkedHashMap<>();
+    Map<Name, OpenZone> opened = new LinkedHashMap<>();
+    SerialLimits limits = new SerialLimits(replica);
+    Function<Name, OpenZone> opener = apex -> open(draft(apex), limits);
+    Function<Name, OpenZone> zones = apex -> opened.computeIfAbsent(apex, opener);
     List<Object> results = new ArrayList<>();
     for (byte[] request : requests) {
       ByteReader in = new ByteReader(request);
       results.add(
           switch (in.u8()) {
-            case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), drafts);
-            case Requests.SIGNED -> signed(Receipts.Stub.read(in), DynamicUpdate.read(in), drafts);
-            default -> transactions(in, drafts);
+            case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), zones);
+            case Requests.SIGNED -> signed(Receipts.Stub.read(in), DynamicUpdate.read(in), zones);
+            default -> transactions(in, zones);
           });
     }
-    drafts.values().forEach(ledger::commit);
+    opened.values().forEach(zone -> ledger.commit(zone.draft));
     receipts.expire();
     return results;
   }
 
-  private Applied transactions(ByteReader in, Map<Name, Draft> drafts) {
+  private Applied transactions(ByteReader in, Function<Name, OpenZone> zones) {
     Map<Name, Integer> serials = new LinkedHashMap<>();
     int count = 0;
     try {
       for (; in.remaining() > 0; count++) {
         Transaction transaction = Transaction.read(in);
-        Draft draft = drafts.computeIfAbsent(transaction.zone(), this::draft);
-        Change change = transaction.over(draft);
-        checkShowable(change);
-        change.apply();
-        serials.put(transaction.zone(), Serials.of(draft.soa()));
+        OpenZone zone = zones.apply(transaction.zone());
+        Change change = transaction.over(zone.draft);
+        zone.take(transaction, change, change::apply);
+        serials.put(transaction.zone(), Serials.of(zone.draft.soa()));
       }
       return new Applied(count, serials, null);
     } catch (Refusal refusal) {
@@ -122,24 +136,23 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     }
   }
 
-  private Object signed(Receipts.Stub stub, DynamicUpdate update, Map<Name, Draft> drafts) {
+  private Object signed(Receipts.Stub stub, DynamicUpdate update, Function<Name, OpenZone> zones) {
     return receipts.once(
-        stub, () -> dynamic(update, drafts), rcode -> bearsOut(update, rcode, drafts));
+        stub, () -> dynamic(update, zones), rcode -> bearsOut(update, rcode, zones));
   }
 
-  private boolean bearsOut(DynamicUpdate update, int rcode, Map<Name, Draft> drafts) {
+  private boolean bearsOut(DynamicUpdate update, int rcode, Function<Name, OpenZone> zones) {
     try {
-      return update.bearsOut(rcode, drafts.computeIfAbsent(update.zone(), this::draft));
+      return update.bearsOut(rcode, zones.apply(update.zone()).draft);
     } catch (Refusal _) {
       return false;
     }
   }
 
   /** The rcode, or a refusal whose reason the client is to be told. */
-  private Object dynamic(DynamicUpdate update, Map<Name, Draft> drafts) {
+  private Object dynamic(DynamicUpdate update, Function<Name, OpenZone> zones) {
     try {
-      return update.applyTo(
-          drafts.computeIfAbsent(update.zone(), this::draft), this::checkShowable);
+      return update.applyTo(zones.apply(update.zone()));
     } catch (Refusal refusal) {
       return refusal;
     }
@@ -168,12 +181,8 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     }
   }
 
-  /** An acknowledgement states a serial, so a zone that is held back takes only what frees it. */
-  private void checkShowable(Change change) {
-    Zone zone = requireNonNull(replica.zones().snapshot().get(change.soa().owner()));
-    if (SerialGuard.isHeldBack(replica.island(), zone) && !change.signsNewVersion()) {
-      throw SignerWaits.refusal(zone.apex());
-    }
+  private OpenZone open(Draft draft, SerialLimits limits) {
+    return new OpenZone(draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates);
   }
 
   private void checkUpdatable(Name apex) {
@@ -193,13 +202,6 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     checkNotMoved(zones, apex, origin);
     if (zone.info().barred()) {
       throw OwnSuffixes.refusal(apex);
-    }
-    if (SerialGuard.isHeldBack(origin, zone) && !SignerWaits.has(replica.store(), apex)) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the zone "
-              + apex
-              + " is held back, as this island was formed again; see `interisland status`");
     }
     if (followsPrimary.test(apex)) {
       throw new Refusal(

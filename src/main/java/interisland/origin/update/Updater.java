@@ -1,5 +1,7 @@
 package interisland.origin.update;
 
+import interisland.origin.update.Jumps.Jump;
+import interisland.origin.serial.Headroom;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
@@ -38,6 +40,8 @@ public final class Updater {
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
+
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
 
@@ -46,12 +50,14 @@ public final class Updater {
   private final StateContext replica;
   private final RequestQueue queue;
   private final Views views;
+  private final Headroom headroom;
   private volatile @Nullable Showing showing;
 
   public Updater(UpdateSubject subject, Views views) {
     this.replica = subject.replica();
     this.queue = new RequestQueue(replica, subject.staging()::busyZone);
     this.views = views;
+    headroom = subject.headroom();
   }
 
   /** Applies any number of transactions in order, and stops at the first that is refused. */
@@ -62,6 +68,7 @@ public final class Updater {
     Weigher weigher = new Weigher();
     long weight = 0;
     Refusal stop = null;
+    Jumps jumps = new Jumps();
     for (Transaction given : transactions) {
       Transaction transaction;
       try {
@@ -76,9 +83,13 @@ public final class Updater {
       large |=
           own > Pieces.BYTES
               && Pieces.cut(transaction.deletes(), transaction.adds(), recent).size() > 1;
-      if (large || RequestQueue.fillsCommand(weight, zones.size())) {
+      Jump jump = jumps.in(transaction.adds(), recent);
+      if (large || jump != null || RequestQueue.fillsCommand(weight, zones.size())) {
         close(batch, weight, zones, requests);
         weight = 0;
+      }
+      if (jump != null) {
+        requests.add(() -> jump.makeRoom(headroom).thenApply(_ -> Applied.NONE));
       }
       if (large) {
         requests.add(large(transaction));
@@ -103,7 +114,7 @@ public final class Updater {
     if (!zones.isEmpty()) {
       byte[] request = batch.toBytes();
       Set<Name> touched = Set.copyOf(zones);
-      requests.add(() -> queue.submit(request, weight, touched, NO_CONNECTION));
+      requests.add(() -> queue.submit(request, weight, touched, NO_CONNECTION, READY));
       batch.clear();
       batch.u8(Requests.TRANSACTIONS);
       zones.clear();
@@ -164,9 +175,11 @@ public final class Updater {
       out.u8(Requests.DYNAMIC);
     }
     update.write(out);
+    Jump jump = new Jumps().in(update.additions(), recent(update.zone()));
+    CompletableFuture<?> ready = jump == null ? READY : jump.makeRoom(headroom);
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
-        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()), connection)
+        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()), connection, ready)
         .thenCompose(result -> visible().thenApply(_ -> result))
         .thenApply(
             result -> {

@@ -1,5 +1,6 @@
 package interisland.origin.zones;
 
+import interisland.zone.file.Base;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -9,52 +10,32 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface OwnZoneCommand extends Command<Integer> {
   /**
-   * Stores one part of a new zone's full copy. The first discards any earlier upload of the zone.
+   * Stores one part of a new zone's full copy, which every node builds in the background. The first
+   * discards any earlier upload of the zone.
    *
    * @param upload tells this upload's parts from another's
-   * @param last if so, the zone is added
    * @param keepSerial whether to take its serial even if a later one may have been shown
-   */
-  record Add(
-      Name apex,
-      long upload,
-      int index,
-      byte[] part,
-      boolean last,
-      long staleAfterMs,
-      @Nullable Boolean keepSerial)
-      implements OwnZoneCommand {}
-
-  /**
-   * In format 2: an {@link Add} whose work every node does in the background. Even after the last,
-   * the zone is added only by an {@link Install}.
    */
   record Part(Name apex, long upload, int index, byte[] part, boolean last, boolean keepSerial)
       implements OwnZoneCommand {}
 
-  /** Adds the zone whose {@link Part}s have all come. */
-  record Install(Name apex, long upload, int parts, long staleAfterMs, boolean keepSerial)
-      implements OwnZoneCommand {}
+  /**
+   * Adds the zone whose {@link Part}s have all come.
+   *
+   * @param base that of its file, if it has one
+   */
+  record Install(Name apex, long upload, int parts, long staleAfterMs, boolean keepSerial, @Nullable Base base) implements OwnZoneCommand {}
 
-  /** The leader's, in format 2: drops an upload, unless it has grown since. */
+  /** The leader's: drops an upload, unless it has grown since. */
   record Abandon(Name apex, long upload, int parts) implements OwnZoneCommand {}
 
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
 
-  /**
-   * In format 4: this version of the zone is in a file that the operator has.
-   *
-   * @param forced whether the file was loaded with {@code --force}
-   */
-  record Filed(Name apex, long epoch, long sequence, Filing how, boolean forced)
-      implements OwnZoneCommand {}
+  /** Whether the zone takes updates. If not, any file may be loaded into it. */
+  record SetUpdates(Name apex, boolean taken) implements OwnZoneCommand {}
 
-  /** Whether the version came from its file, was equal to it already, or went to it. */
-  enum Filing {
-    LOADED,
-    MATCHED,
-    EXPORTED
-  }
+  /** Every secondary has the zone's present history, so it may be sent steps again. */
+  record AllowSteps(Name apex) implements OwnZoneCommand {}
 
   record Remove(Name apex) implements OwnZoneCommand {}
 }

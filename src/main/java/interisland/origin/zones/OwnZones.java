@@ -1,5 +1,9 @@
 package interisland.origin.zones;
 
+import java.util.Optional;
+import interisland.zone.file.Base;
+import interisland.origin.serial.Numbering;
+import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -33,16 +37,15 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
 
   private static final int UPLOADS = 0;
   private static final int PARTS = 1;
-  static final int REMOVED = 2;
-  static final int LEAPS = 3;
-  static final int FILED = 4;
+  static final int LOADED = 5;
+  static final int NO_UPDATES = 6;
 
   /** About five minutes. */
   private static final int TURNS_A_LOOK = 3000;
 
   private final StateContext replica;
-  private final Endings endings;
-  private final FiledVersions filed;
+  private final OwnSerials serials;
+  private final LastUpdates lastUpdates;
   private final Supplier<Federation> federation;
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
@@ -58,8 +61,8 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
       Predicate<Name> followsPrimary) {
     this.followsPrimary = followsPrimary;
     this.replica = replica;
-    endings = new Endings(replica, ledger);
-    filed = new FiledVersions(replica);
+    serials = new OwnSerials(replica, ledger);
+    lastUpdates = new LastUpdates(replica.store());
     uploads = new Uploads(replica, apex -> key(UPLOADS, apex), apex -> key(PARTS, apex));
     this.federation = federation;
     this.infoChanged = infoChanged;
@@ -98,18 +101,15 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   @Override
   public Object apply(OwnZoneCommand command) {
     return switch (command) {
-      case OwnZoneCommand.Add add -> add(add);
+      
       case OwnZoneCommand.Part part -> add(part);
       case OwnZoneCommand.Install install -> install(install);
       case OwnZoneCommand.Abandon abandon -> abandon(abandon);
       case OwnZoneCommand.SetBound bound -> setBound(bound.apex(), bound.staleAfterMs());
-      case OwnZoneCommand.Filed version -> note(version);
+      case OwnZoneCommand.SetUpdates(Name apex, boolean taken) -> setUpdates(apex, taken);
+      case OwnZoneCommand.AllowSteps(Name apex) -> allowSteps(apex);
       case OwnZoneCommand.Remove(Name apex) -> remove(apex);
     };
-  }
-
-  public FiledVersions filed() {
-    return filed;
   }
 
   @Override
@@ -155,22 +155,6 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     return uploads.built(apex);
   }
 
-  private int add(OwnZoneCommand.Add add) {
-    checkBound(add.staleAfterMs());
-    Name apex = add.apex();
-    Upload before = new Upload(add.upload(), add.index());
-    checkFollows(apex, before);
-    boolean keepSerial = Boolean.TRUE.equals(add.keepSerial());
-    ZoneAssembly assembly =
-        uploads.take(apex, before, add.part(), add.last(), numbering(apex, keepSerial));
-    if (add.last()) {
-      return create(assembly.result(), add.staleAfterMs(), keepSerial);
-    }
-    assembly.check();
-    uploads.keep(apex, before, add.part(), false, assembly);
-    return 0;
-  }
-
   private int add(OwnZoneCommand.Part part) {
     Name apex = part.apex();
     Upload before = new Upload(part.upload(), part.index());
@@ -191,8 +175,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
             .assemblyAt(
                 install.apex(), upload, true, numbering(install.apex(), install.keepSerial()))
             .result(),
-        install.staleAfterMs(),
-        install.keepSerial());
+        install);
   }
 
   private void checkFollows(Name apex, Upload before) {
@@ -214,20 +197,21 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   }
 
   /** A zone that comes back must not show a serial older than its last. */
-  private Endings.@Nullable Numbering numbering(Name apex, boolean keepSerial) {
-    return keepSerial ? null : endings.numbering(apex);
+  private @Nullable Numbering numbering(Name apex, boolean keepSerial) {
+    return keepSerial ? null : serials.numbering(apex);
   }
 
-  private int create(Ledger.Copy copy, long staleAfterMs, boolean keepSerial) {
+  private int create(Ledger.Copy copy, OwnZoneCommand.Install install) {
     Zone built = copy.built();
     Name apex = built.apex();
-    ZoneInfo info = new ZoneInfo(replica.island(), staleAfterMs, ZoneInfo.WITH_ORIGIN, false);
-    if (keepSerial) {
-      endings.keep(apex, serial(built));
+    boolean moved = serials.isInherited(apex);
+    serials.begin(
+        copy, new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false));
+    lastUpdates.forget(apex);
+    // A zone that comes from another origin may have its updates in it, whatever its file says.
+    if (install.base() != null || !moved) {
+      lastUpdates.added(own(apex), Optional.ofNullable(install.base()));
     }
-    endings.begin(copy, info);
-    Zone added = own(apex);
-    filed.begin(added, added.head().sequence());
     uploads.drop(apex);
     return serial(built);
   }
@@ -244,15 +228,22 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     return serial(zone);
   }
 
-  private int note(OwnZoneCommand.Filed version) {
-    Zone zone = editable(version.apex());
-    filed.note(zone, version);
+  private int setUpdates(Name apex, boolean taken) {
+    Zone zone = editable(apex);
+    lastUpdates.setUpdates(zone, taken);
+    return serial(zone);
+  }
+
+  private int allowSteps(Name apex) {
+    Zone zone = own(apex);
+    serials.allowSteps(apex);
     return serial(zone);
   }
 
   private int remove(Name apex) {
     Zone zone = editable(apex);
-    endings.end(zone);
+    serials.end(zone);
+    lastUpdates.forget(apex);
     return serial(zone);
   }
 
@@ -266,7 +257,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     if (!zone.whole() || zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
-          "the zone " + apex + " is copied from another server, so it cannot be removed this way");
+          "the zone " + apex + " is copied from another server, so this order is not for it");
     }
     return zone;
   }

@@ -1,5 +1,6 @@
 package interisland.origin.zones;
 
+import interisland.origin.serial.Numbering;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -68,7 +69,7 @@ public final class Uploads {
   }
 
   void add(
-      Name apex, Upload before, byte[] part, boolean last, Endings.@Nullable Numbering numbering) {
+      Name apex, Upload before, byte[] part, boolean last, @Nullable Numbering numbering) {
     ZoneAssembly assembly = take(apex, before, part, last, numbering);
     keep(apex, before, part, last, assembly);
     replica.background().execute(assembly::help);
@@ -81,7 +82,7 @@ public final class Uploads {
 
   /** Gives the assembly of all the parts up to and including this one. */
   ZoneAssembly take(
-      Name apex, Upload before, byte[] part, boolean last, Endings.@Nullable Numbering numbering) {
+      Name apex, Upload before, byte[] part, boolean last, @Nullable Numbering numbering) {
     if (before.parts() == 0) {
       replica.store().deletePrefix(partsPrefix.apply(apex).toBytes());
     }
@@ -98,7 +99,7 @@ public final class Uploads {
   }
 
   ZoneAssembly assemblyAt(
-      Name apex, Upload upload, boolean whole, Endings.@Nullable Numbering numbering) {
+      Name apex, Upload upload, boolean whole, @Nullable Numbering numbering) {
     Building known = buildings.remove(apex);
     if (known != null
         && known.upload().equals(upload)

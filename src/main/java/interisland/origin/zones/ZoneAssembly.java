@@ -1,5 +1,6 @@
 package interisland.origin.zones;
 
+import interisland.origin.serial.Numbering;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Serials;
@@ -22,7 +23,7 @@ final class ZoneAssembly {
   private record Part(byte[] bytes, boolean last) {}
 
   private final ZoneEditor.Builder builder;
-  private final Endings.@Nullable Numbering numbering;
+  private final @Nullable Numbering numbering;
   private final Queue<Part> waiting = new ConcurrentLinkedQueue<>();
   private final Lock working = new ReentrantLock();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -30,12 +31,12 @@ final class ZoneAssembly {
   private @Nullable Throwable failure;
 
   /** With no numbering, the zone keeps its serial. */
-  ZoneAssembly(ZoneEditor.Builder builder, Endings.@Nullable Numbering numbering) {
+  ZoneAssembly(ZoneEditor.Builder builder, @Nullable Numbering numbering) {
     this.builder = builder;
     this.numbering = numbering;
   }
 
-  Endings.@Nullable Numbering numbering() {
+  @Nullable Numbering numbering() {
     return numbering;
   }
 

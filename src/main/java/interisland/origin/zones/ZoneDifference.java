@@ -19,14 +19,12 @@ public final class ZoneDifference {
   /**
    * Empty if nothing would change. The file's serial stands if it is newer than the zone's, and
    * otherwise the zone's rises by one.
-   *
-   * @param force whether to take a file whose serial is older, and so may lack later updates
    */
-  public static Optional<Delta> between(Zone held, Zone file, boolean force) {
-    return between(held, file, force, new HeapShare().lease());
+  public static Optional<Delta> between(Zone held, Zone file) {
+    return between(held, file, new HeapShare().lease());
   }
 
-  public static Optional<Delta> between(Zone held, Zone file, boolean force, HeapShare.Lease heap) {
+  public static Optional<Delta> between(Zone held, Zone file, HeapShare.Lease heap) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
     long shared = 0;
@@ -57,18 +55,24 @@ public final class ZoneDifference {
     if (deletes.isEmpty() && adds.isEmpty() && Serials.with(soa, serial).equals(held.soa())) {
       return Optional.empty();
     }
-    if (Serials.of(soa) != serial && !force) {
+    return Optional.of(new Delta(Serials.with(soa, serial + 1), deletes, adds));
+  }
+
+  /** Refuses a file whose serial is older than the zone's, since it may lack a later load. */
+  public static void requireNotOlder(Zone held, Zone file, Delta load) {
+    int own = Serials.of(requireNonNull(file.soa()));
+    int serial = Serials.of(requireNonNull(held.soa()));
+    if (!Serials.isAtLeast(own, serial)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          ("the file has serial %s, but %s is at %s, so the file may lack later updates. It would delete %d records and add %d."
+          ("the file has serial %s, but %s is at %s, so the file may lack later changes. It would delete %d records and add %d."
                   + " Edit a fresh `zone export`, or use --force")
               .formatted(
-                  Integer.toUnsignedString(Serials.of(soa)),
+                  Integer.toUnsignedString(own),
                   held.apex(),
                   Integer.toUnsignedString(serial),
-                  deletes.size(),
-                  adds.size()));
+                  load.deletes().size(),
+                  load.adds().size()));
     }
-    return Optional.of(new Delta(Serials.with(soa, serial + 1), deletes, adds));
   }
 }

@@ -1,12 +1,12 @@
 package interisland.replication.feed;
 
+import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.origin.zones.Endings;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
@@ -144,7 +144,7 @@ record HiddenMoves(Context context, Registry registry) {
   /** A zone may have been removed before its suffix moved, or not have been added yet. */
   private Stream<Name> absent() {
     return Stream.of(
-            new Endings(context.replica(), context.ledger()).removed().stream(),
+            new OwnSerials(context.replica(), context.ledger()).removed().stream(),
             registry.settings.hidden.stream().map(ZonePattern::name),
             registry.settings.hiddenBeyond.stream())
         .flatMap(names -> names)

@@ -1,8 +1,8 @@
 package interisland.replication.feed;
 
+import interisland.origin.serial.OwnSerials;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.origin.zones.Endings;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
@@ -87,7 +87,7 @@ final class Hiding {
             .map(ZonePattern::name)
             .filter(apex -> !apex.isWildcard());
     Stream<Name> removed =
-        new Endings(context.replica(), context.ledger())
+        new OwnSerials(context.replica(), context.ledger())
             .removed().stream().filter(apex -> differs(old, apex));
     Stream.concat(named, removed)
         .distinct()

@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
+import interisland.origin.serial.OwnSerials;
 import interisland.dns.Name;
-import interisland.origin.serial.RestoredSerials;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Claim;
@@ -96,7 +96,7 @@ final class Moves {
       if (!before.contains(apex)
           && ordered != 0
           && ordered <= registry.settings.restoredAt
-          && RestoredSerials.of(context.replica(), apex).first() != null) {
+          && new OwnSerials(context.replica(), context.ledger()).wasRestored(apex)) {
         context.suffixes().outdated(apex);
       }
     }

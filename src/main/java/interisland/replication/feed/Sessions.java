@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
+import interisland.origin.serial.Leaps;
 import interisland.dtn.stream.Transport;
-import interisland.origin.zones.Endings;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -219,7 +219,7 @@ final class Sessions implements Transport.Reader {
     if (settings.firstLife) {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
-      new Endings(context.replica(), context.ledger()).holdBackAll();
+      new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);

@@ -1,5 +1,7 @@
 package interisland.replication.partial;
 
+import interisland.origin.serial.SerialLimits;
+import interisland.origin.serial.Leaps;
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
@@ -8,7 +10,6 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
-import interisland.origin.zones.Endings;
 import interisland.replication.feed.FeedListener;
 import interisland.replication.feed.Feeds;
 import interisland.replication.partial.ask.Arrival;
@@ -110,7 +111,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
           @Override
           public void formedAgain() {
-            resolver.leap(Endings.REBUILT_LEAP);
+            resolver.leap(Leaps.REBUILT);
           }
 
           @Override
@@ -427,9 +428,9 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.Mark _ -> subscriptions.markMore();
       case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
       case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
+        int serial = new SerialLimits(replica).nextOfOverrides();
         FormerOverrides.note(replica, name);
-        long leaps = Endings.leaps(replica.store());
-        boolean changed = Overrides.set(replica.zones(), name, records, replica.time(), leaps);
+        boolean changed = Overrides.set(replica.zones(), name, records, serial);
         listeners.forEach(listener -> listener.arrived(name, Arrival.OTHER));
         return changed;
       }

@@ -1,5 +1,7 @@
 package interisland.tools.cli;
 
+import java.util.stream.Collectors;
+import interisland.node.recovery.CeilingRoutes;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
@@ -35,11 +37,25 @@ final class BackupCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Read an existing backup through, and take none.")
   private boolean check;
 
+  @Option(
+      names = "--supersede",
+      description = "Give every zone's serials new room, and declare all earlier backups void. Every gateway must run.")
+  private boolean supersede;
+
+  @Option(
+      names = "--serial",
+      paramLabel = "ZONE=N",
+      description = "With --supersede: make room for this zone to jump to this serial.")
+  private Map<String, String> serials = new LinkedHashMap<>();
+
   @Mixin private final Target target = new Target();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
+    if ((check && supersede) || (!serials.isEmpty() && !supersede)) {
+      throw Refusal.invalid(supersede ? "--check takes no backup, so it cannot supersede" : "--serial needs --supersede");
+    }
     BackupFile.Label label = check ? BackupFile.check(file) : take();
     Map<String, Object> result = new LinkedHashMap<>();
     result.put("file", file.toString());
@@ -49,12 +65,21 @@ final class BackupCommand implements Callable<Integer> {
     result.put("epoch", label.epoch());
     result.put("position", label.position());
     result.put("taken_at", Instant.ofEpochMilli(label.takenAt()).toString());
+    result.put("supersedes", supersede);
     output.result(
         result,
         () ->
-            "%s is a sound backup of %s as of %s (%,d bytes).\nIt holds the island's private keys."
-                .formatted(file, label.island(), result.get("taken_at"), bytes));
+            "%s is a sound backup of %s as of %s (%,d bytes).\nIt holds the island's private keys.%s"
+                .formatted(file, label.island(), result.get("taken_at"), bytes, supersede ? "\nAll earlier backups are void: a restore from one could show older serials." : ""));
     return 0;
+  }
+
+  private long beginSuperseding(ApiClient island) throws IOException {
+    output.note("Giving every gateway the new ceilings");
+    String wanted =
+        serials.entrySet().stream().map(each -> each.getKey() + "=" + each.getValue()).collect(Collectors.joining(","));
+    String path = Order.path(CeilingRoutes.SUPERSEDE, "serials", wanted.isEmpty() ? null : wanted);
+    return island.post(path, new byte[0]).body().path("round").asLong();
   }
 
   private BackupFile.Label take() throws IOException {
@@ -67,6 +92,7 @@ final class BackupCommand implements Callable<Integer> {
     Path draft = Files.createTempFile(folder, "." + file.getFileName(), ".part");
     draft.toFile().deleteOnExit();
     try {
+      long round = supersede ? beginSuperseding(island) : 0;
       output.note("Waiting for a checkpoint, and copying it");
       try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
           InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
@@ -77,6 +103,9 @@ final class BackupCommand implements Callable<Integer> {
       BackupFile.Label label = BackupFile.check(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(folder);
+      if (supersede) {
+        var _ = island.post(Order.path(CeilingRoutes.SUPERSEDED, "round", round), new byte[0]);
+      }
       return label;
     } finally {
       Files.deleteIfExists(draft);

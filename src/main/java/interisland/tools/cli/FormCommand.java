@@ -1,9 +1,9 @@
 package interisland.tools.cli;
 
+import interisland.origin.serial.Leaps;
 import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
-import interisland.origin.zones.Endings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +65,7 @@ final class FormCommand implements Callable<Integer> {
         Founder.form(
             config,
             epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch),
-            leap != null ? leap : rebuilt ? Endings.REBUILT_LEAP : 0,
+            leap != null ? leap : rebuilt ? Leaps.REBUILT : 0,
             isNew);
     output.result(
         new TreeMap<>(

@@ -29,7 +29,7 @@ final class NewEpoch {
       names = "--leap",
       paramLabel = "N",
       description =
-          "Raise every serial by this much. Default: 100 million, and 100 for each second of the state's age.")
+          "Raise every serial by this much, where the backup's ceilings cannot be trusted. Default: each goes just past its ceiling.")
   private @Nullable Integer leap;
 
   @Option(
@@ -123,7 +123,8 @@ final class NewEpoch {
         %s
         Zones that miss until their origin or primary confirms them: %d.
         %s
-        Then each island that holds its zones must run: interisland adopt %1$s"""
+        Then each island that holds its zones must run: interisland adopt %1$s
+        To give its serials room for more than 10 updates a second, run: interisland backup FILE --supersede"""
         .formatted(
             config.party().name(),
             renewal.epoch(),

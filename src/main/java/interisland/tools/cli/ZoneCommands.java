@@ -1,5 +1,8 @@
 package interisland.tools.cli;
 
+import java.util.List;
+import java.util.ArrayList;
+import interisland.zone.file.Base;
 import interisland.dns.Name;
 import interisland.node.admin.ZoneRoutes;
 import interisland.node.admin.ZoneUpload;
@@ -35,7 +38,7 @@ import tools.jackson.databind.JsonNode;
       ZoneCommands.Add.class,
       ZoneCommands.Load.class,
       ZoneCommands.Export.class,
-      ZoneCommands.SetBound.class,
+      ZoneCommands.Settings.class,
       ZoneCommands.Remove.class
     })
 final class ZoneCommands {
@@ -108,7 +111,8 @@ final class ZoneCommands {
           "keep_serial",
           keepSerial,
           "hide",
-          text.hidden() ? true : null);
+          text.hidden() ? true : null,
+ "base", text.base());
     }
 
     @Override
@@ -130,8 +134,14 @@ final class ZoneCommands {
 
     @Option(
         names = "--force",
-        description = "Load a file that is older than the zone, or that undoes updates.")
+        description = "Load the file, this once, though it may undo updates or a later load.")
     private boolean force;
+
+    @Option(
+        names = "--base",
+        paramLabel = "BASE",
+        description = "For a file that has lost its export's comment, as by signing: the base in that comment.")
+    private @Nullable String base;
 
     @Override
     JsonNode send() throws IOException {
@@ -143,8 +153,7 @@ final class ZoneCommands {
           dryRun,
           "force",
           force,
-          "hidden",
-          text.hidden() ? true : null);
+          "hidden", text.hidden() ? true : null, "base", base == null ? text.base() : Base.parse(base));
     }
 
     @Override
@@ -169,49 +178,55 @@ final class ZoneCommands {
     @Override
     public Integer call() throws IOException {
       String path = Order.path("/v1/admin/zones/export", "zone", zone);
-      ApiClient client = target.authorized();
-      URLConnection reply =
-          client.withHeader(ZoneRoutes.RECEIPT, "wanted").beginDownload(path, Call.PATIENCE);
-      try (InputStream in = reply.getInputStream()) {
+      try (InputStream in = target.authorized().download(path, Call.PATIENCE)) {
         // Unlike System.out, this reports a full disk.
         in.transferTo(new FileOutputStream(FileDescriptor.out));
-      }
-      String receipt = reply.getHeaderField(ZoneRoutes.RECEIPT);
-      if (receipt != null) {
-        try {
-          client.post(
-              Order.path("/v1/admin/zones/exported", "zone", zone, "receipt", receipt),
-              new byte[0]);
-        } catch (IOException e) {
-          System.err.println(
-              "warning: the export is whole, but the island has not noted it: " + e.getMessage());
-        }
       }
       return 0;
     }
   }
 
-  @Command(name = "set", description = "Set a zone's staleness bound.")
-  static final class SetBound extends Order {
+  @Command(name = "set", description = "Set a zone's staleness bound, whether it takes updates, or how secondaries get it.")
+  static final class Settings extends Order {
     @Parameters(paramLabel = "ZONE", description = "One of the island's own.")
     private String zone = "";
 
     @Option(
         names = "--stale-after",
         converter = Converters.Seconds.class,
-        required = true,
         paramLabel = "SECONDS",
         description = BOUND)
-    private long bound;
+    private @Nullable Long bound;
+
+    @Option(
+        names = "--updates",
+        negatable = true,
+        description = "With --no-updates the zone is kept in files alone: it refuses updates, and any file may be loaded.")
+    private @Nullable Boolean updates;
+
+    @Option(
+        names = "--incremental",
+        description = "Send secondaries steps again. Give it once each has taken the whole zone since the restore.")
+    private boolean incremental;
 
     @Override
     JsonNode send() throws IOException {
-      return post("zones/set", "zone", zone, "stale_after_s", bound);
+      return post("zones/set", "zone", zone, "stale_after_s", bound, "updates", updates, "incremental", incremental ? true : null);
     }
 
     @Override
     String describe(JsonNode result) {
-      return "Copies of %s are stale after %s.".formatted(zone, Wording.span((double) bound));
+      List<String> lines = new ArrayList<>();
+      if (bound != null) {
+        lines.add("Copies of %s are stale after %s.".formatted(zone, Wording.span((double) bound)));
+      }
+      if (updates != null) {
+        lines.add(zone + (updates ? " takes updates." : " refuses updates, and any file may be loaded into it."));
+      }
+      if (incremental) {
+        lines.add("Secondaries may get " + zone + " in steps.");
+      }
+      return String.join("\n", lines);
     }
   }
 

@@ -1,5 +1,8 @@
 package interisland.zone.file;
 
+import interisland.base.health.Refusal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -22,6 +25,12 @@ final class Entries {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
+  /** A comment that an export wrote, after an editor may have changed its spacing or its case. */
+  private static final Pattern MARK =
+      Pattern.compile("interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*))", Pattern.CASE_INSENSITIVE);
+
+  private static final int MAX_MARK_BYTES = 200;
+
   private final @Nullable InputStream in;
   private final byte[] buffer;
   private final List<String> words = new ArrayList<>();
@@ -33,6 +42,7 @@ final class Entries {
   private int entryLine = 1;
   private boolean indented;
   private boolean markedHidden;
+  private final List<Base> bases = new ArrayList<>();
 
   Entries(InputStream in) throws IOException {
     this.in = in;
@@ -78,16 +88,42 @@ final class Entries {
     return markedHidden;
   }
 
+  /** The different bases that the comments so far have named. It stops at two. */
+  List<Base> bases() {
+    return bases;
+  }
+
   private void readComment() throws IOException {
-    String mark = ZoneText.HIDDEN_MARK;
-    for (int matched = 1; peek() == mark.charAt(matched); at++) {
-      if (++matched == mark.length()) {
-        markedHidden = true;
-        break;
+    while (peek() == ';' || peek() == ' ' || peek() == '\t') {
+      at++;
+    }
+    if (peek() == 'i' || peek() == 'I') {
+      StringBuilder text = new StringBuilder();
+      for (; text.length() < MAX_MARK_BYTES && (isPrintable(peek()) || peek() == '\t'); at++) {
+        text.append((char) peek());
+      }
+      Matcher mark = MARK.matcher(text);
+      if (mark.lookingAt()) {
+        takeMark(mark);
       }
     }
     while (peek() >= 0 && peek() != '\n' && peek() != '\r') {
       at++;
+    }
+  }
+
+  private void takeMark(Matcher mark) throws IOException {
+    if (mark.group(1) != null) {
+      markedHidden = true;
+      return;
+    }
+    try {
+      Base base = Base.parse(mark.group(2));
+      if (!bases.contains(base) && bases.size() < 2) {
+        bases.add(base);
+      }
+    } catch (Refusal damaged) {
+      throw new IOException(damaged.getMessage() + "; put the comment back as it was, or delete it", damaged);
     }
   }
 

@@ -161,7 +161,7 @@ public final class ZoneFiles {
     }
     collector.strays.warning().ifPresent(warnings);
     try {
-      return new ZoneText(builder.finish(), collector.hidden);
+      return new ZoneText(builder.finish(), collector.hidden, collector.base);
     } catch (Refusal refusal) {
       // The builder keeps no places, so read again for the bad record, or its name's last.
       AtomicReference<String> place = new AtomicReference<>(label);
@@ -185,6 +185,17 @@ public final class ZoneFiles {
     final Strays strays = new Strays();
     @Nullable ZoneBuilder builder;
     boolean hidden;
+    @Nullable Base base;
+
+    @Override
+    public void base(Base named, String file) {
+      if (base != null && !base.equals(named)) {
+        throw Refusal.invalid(
+            "%s: the comments name two bases, %s and %s, so the text may mix two exports; delete the one that is not true of all of it"
+                .formatted(file, base, named));
+      }
+      base = named;
+    }
 
     @Override
     public void hidden() {

@@ -40,6 +40,9 @@ final class ZoneReader {
 
     /** Hears that the text has the {@link ZoneText#HIDDEN_MARK}. */
     default void hidden() {}
+
+    /** Hears of each base that the text names. */
+    default void base(Base base, String file) {}
   }
 
   private final Sink sink;
@@ -86,6 +89,7 @@ final class ZoneReader {
       if (entries.markedHidden()) {
         sink.hidden();
       }
+      entries.bases().forEach(base -> sink.base(base, label));
     } catch (IOException e) {
       throw new Refusal(
           Refusal.Reason.INVALID, label + ":" + entries.line() + ": " + e.getMessage());

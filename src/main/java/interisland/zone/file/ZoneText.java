@@ -1,13 +1,15 @@
 package interisland.zone.file;
 
+import org.jspecify.annotations.Nullable;
 import interisland.zone.Zone;
 
 /**
  * What a zone file says.
  *
  * @param hidden whether it has the {@link #HIDDEN_MARK}
+ * @param base what its comment names, if it has one
  */
-public record ZoneText(Zone zone, boolean hidden) {
+public record ZoneText(Zone zone, boolean hidden, @Nullable Base base) {
   /** The comment by which an export says that its zone must not leave its island. */
   public static final String HIDDEN_MARK = "; interisland: hidden";
 }

@@ -39,9 +39,13 @@ public final class Overrides {
    * The zone of the overrides, or null if there are none. Earlier formats let an island's zone take
    * its apex, and such a zone is an ordinary one.
    */
-  static @Nullable Zone zone(Zones zones) {
+  public static @Nullable Zone zone(Zones zones) {
     Zone zone = zones.get(APEX);
-    return zone != null && zone.info().origin().equals(LocalZones.ORIGIN) ? zone : null;
+    return zone != null && areIn(zone) ? zone : null;
+  }
+
+  public static boolean areIn(Zone zone) {
+    return zone.info().origin().equals(LocalZones.ORIGIN) && zone.apex().equals(APEX);
   }
 
   /** Refuses an override while an island's zone is where the overrides belong. */
@@ -91,9 +95,9 @@ public final class Overrides {
   /**
    * Replaces a name's records, or with none ends its override. Returns whether that is a change.
    *
-   * @param leaps the sum of the island's leaps, by which the very first serial is raised
+   * @param serial the overrides' serial after a change
    */
-  public static boolean set(ZoneEditor editor, Name name, List<Rr> records, long now, long leaps) {
+  public static boolean set(ZoneEditor editor, Name name, List<Rr> records, int serial) {
     Name key = key(name);
     List<Rr> kept = records.stream().map(record -> at(key, record)).distinct().sorted().toList();
     Zone zone = editor.snapshot().get(APEX);
@@ -109,18 +113,15 @@ public final class Overrides {
     }
     editor.hold(
         APEX, key, kept.isEmpty() ? null : new Verdict(Verdict.Kind.EXISTS, kept, List.of()));
-    advance(editor, now, zone == null ? leaps : 0);
+    advance(editor, serial);
     return true;
   }
 
-  /** Raises the serial by one, or to the time in seconds if that is higher, and then by a leap. */
-  public static void advance(ZoneEditor editor, long now, long leap) {
-    Zone zone = zone(editor.snapshot());
-    if (zone != null) {
-      long sequence = Math.max(zone.head().sequence() + 1, now / 1000) + leap;
-      Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), (int) sequence);
-      editor.advance(APEX, soa, new Head(0, sequence, new byte[0], new byte[0]));
-    }
+  /** Gives the overrides, of which there has been one, a new serial. */
+  public static void advance(ZoneEditor editor, int serial) {
+    long sequence = requireNonNull(zone(editor.snapshot())).head().sequence() + 1;
+    Rr soa = Serials.with(LocalZones.soa(APEX, TTL_S), serial);
+    editor.advance(APEX, soa, new Head(0, sequence, new byte[0], new byte[0]));
   }
 
   /** Whether a name, of any length, is overridden. */

@@ -1,5 +1,6 @@
 package interisland.replication.partial.serve;
 
+import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -9,7 +10,6 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.zones.Endings;
 import interisland.replication.partial.serve.Watches.Range;
 import interisland.replication.partial.serve.Watches.State;
 import interisland.replication.partial.serve.Watches.Subscription;
@@ -58,7 +58,7 @@ public final class Subscriptions implements Ledger.Listener {
   final Ledger ledger;
   private final StateContext replica;
   private final Store store;
-  private final Endings endings;
+  private final OwnSerials serials;
   final ZoneLists lists;
 
   private final Supplier<NameResolver> resolver;
@@ -77,7 +77,7 @@ public final class Subscriptions implements Ledger.Listener {
     this.lists = lists;
     this.replica = replica;
     store = replica.store();
-    endings = new Endings(replica, ledger);
+    serials = new OwnSerials(replica, ledger);
     watches = new Watches(store);
   }
 
@@ -228,7 +228,7 @@ public final class Subscriptions implements Ledger.Listener {
   /** A hidden zone stays hidden once it is removed, and before it has come. */
   private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
     for (Name apex = name; apex.length() > nearest.apex().length(); apex = apex.parent()) {
-      if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || endings.wasRemoved(apex))) {
+      if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || serials.wasRemoved(apex))) {
         return true;
       }
     }

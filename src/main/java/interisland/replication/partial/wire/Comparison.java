@@ -1,11 +1,11 @@
 package interisland.replication.partial.wire;
 
+import interisland.origin.serial.OwnSerials;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.origin.zones.Endings;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -61,7 +61,7 @@ public record Comparison(long epoch, long sequence, long check, boolean afresh) 
   public boolean isForgotten(Name apex, StateContext replica, Ledger ledger) {
     return epoch == replica.epoch()
         && replica.zones().snapshot().get(apex) == null
-        && new Endings(replica, ledger).firstSequence(apex) == 0;
+        && new OwnSerials(replica, ledger).firstSequence(apex) == 0;
   }
 
   /** A zone that is gone, has no history or is in another epoch is not a fork. */

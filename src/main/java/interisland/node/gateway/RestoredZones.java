@@ -1,0 +1,93 @@
+package interisland.node.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.node.gateway.Restoration.Renewed;
+import interisland.origin.serial.Leaps;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
+import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
+import interisland.zone.ZoneEditor;
+import interisland.zone.lookup.Overrides;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Gives a restored island's own zones their serials in the new epoch. */
+final class RestoredZones {
+  private RestoredZones() {}
+
+  /** Refuses an operator's serial for a zone that the island does not number. */
+  static void check(IslandState state, Map<Name, Integer> chosen) {
+    Set<Name> unknown = new TreeSet<>(chosen.keySet());
+    for (Zone zone : whole(state)) {
+      if (unknown.remove(zone.apex()) && !SerialGuard.isNumberedBy(state.island(), zone)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "in the backup %s follows a primary, which gives it its serials; leave out its --serial"
+                .formatted(zone.apex()));
+      }
+    }
+    if (!unknown.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "a serial is given for " + unknown + ", no zone of " + state.island());
+    }
+  }
+
+  /** Once the epoch has begun. See {@link Restoration} for the leap and the chosen serials. */
+  static List<Renewed> renew(Island made, int leap, Map<Name, Integer> chosen) {
+    IslandState state = made.state();
+    Leaps leaps = new Leaps(state, made.ledger());
+    OwnSerials serials = new OwnSerials(state, made.ledger());
+    leaps.restore(leap);
+    List<Renewed> renewed =
+        whole(state).stream()
+            .map(
+                zone -> {
+                  int next = leaps.renew(zone, chosen.get(zone.apex()));
+                  // A primary must confirm the zone that follows it, and a signer sign it anew.
+                  boolean waits =
+                      !SerialGuard.isNumberedBy(state.island(), zone)
+                          || serials.hold(zone.apex()) != null;
+                  made.ledger()
+                      .create(withSerial(zone, next), zone.info().withWithheld(waits), state.epoch());
+                  return new Renewed(zone.apex(), serial(zone), next);
+                })
+            .toList();
+    made.outside().renumber(zone -> leaps.renew(zone, null));
+    Zone overrides = Overrides.zone(state.zones().snapshot());
+    if (overrides != null) {
+      Overrides.advance(state.zones(), leaps.renew(overrides, null));
+    }
+    return renewed;
+  }
+
+  static Zone withSerial(Zone zone, int serial) {
+    ZoneEditor.Builder builder = new ZoneBuilder(zone.apex());
+    builder.add(Serials.with(requireNonNull(zone.soa()), serial));
+    for (Name owner : zone.names()) {
+      zone.at(owner).forEach(builder::add);
+    }
+    return builder.finish();
+  }
+
+  /** The island's own whole zones, in order. */
+  static List<Zone> whole(IslandState state) {
+    return state.zones().snapshot().all().stream()
+        .filter(zone -> zone.whole() && zone.info().origin().equals(state.island()))
+        .sorted(Comparator.comparing(Zone::apex))
+        .toList();
+  }
+
+  static int serial(Zone zone) {
+    return Serials.of(requireNonNull(zone.soa()));
+  }
+}

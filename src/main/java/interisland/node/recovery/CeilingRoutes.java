@@ -1,0 +1,95 @@
+package interisland.node.recovery;
+
+import interisland.base.health.Refusal;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.access.Right;
+import interisland.node.gateway.Island;
+import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.Ceilings;
+import interisland.serve.http.Call;
+import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Router;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/** The calls before and after a backup that voids all earlier ones, and so resets the ceilings. */
+public final class CeilingRoutes implements RouteGroup {
+  public static final String SUPERSEDE = "/v1/admin/backup/supersede";
+  public static final String SUPERSEDED = "/v1/admin/backup/superseded";
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final IslandState state;
+  private final Ceilings ceilings;
+
+  CeilingRoutes(Island island) {
+    state = island.state();
+    ceilings = island.ceilings();
+  }
+
+  @Override
+  public void addTo(Router router) {
+    router.post(SUPERSEDE, this::supersede, "serials").post(SUPERSEDED, this::superseded, "round");
+  }
+
+  /** Returns once the state, and so any backup of it, knows that it has a backup. */
+  void beforeBackup() {
+    if (read(ceilings::mustHearOfBackup)) {
+      var _ = give(new CeilingCommand.BackingUp());
+    }
+  }
+
+  private void supersede(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var order = new CeilingCommand.Supersede(serials(call.parameter("serials").orElse("")));
+    // The first roll call changes nothing, so a member that is down leaves no reset half done.
+    awaitEveryMember(give(new CeilingCommand.RollCall()));
+    long round = give(order);
+    awaitEveryMember(round);
+    call.json(200, Map.of("round", round));
+  }
+
+  private void superseded(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var _ = call.required("round");
+    var _ = give(new CeilingCommand.Superseded(call.count("round")));
+    call.json(200, Map.of("changed", true));
+  }
+
+  private static SortedMap<Name, Integer> serials(String list) {
+    SortedMap<Name, Integer> serials = new TreeMap<>();
+    for (String pair : list.isEmpty() ? new String[0] : list.split(",", -1)) {
+      int split = pair.lastIndexOf('=');
+      try {
+        int serial = Integer.parseUnsignedInt(pair.substring(split + 1));
+        serials.put(Name.of(pair.substring(0, Math.max(0, split))), serial);
+      } catch (NumberFormatException _) {
+        throw Refusal.invalid("give ZONE=N, with a serial from 0 to 4294967295, not '" + pair + "'");
+      }
+    }
+    return serials;
+  }
+
+  private void awaitEveryMember(long round) {
+    long deadline = System.nanoTime() + Call.PATIENCE.toNanos();
+    while (!read(() -> ceilings.absent(round).isEmpty()) && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    Call.await(CompletableFuture.runAsync(() -> ceilings.requireEveryMember(round), state.loop()));
+  }
+
+  private long give(CeilingCommand command) {
+    return Call.await(state.propose(command), RecoveryRoutes.PATIENCE);
+  }
+
+  private <T> T read(Supplier<T> reading) {
+    return Call.await(CompletableFuture.supplyAsync(reading, state.loop()), RecoveryRoutes.PATIENCE);
+  }
+}

@@ -1,0 +1,72 @@
+package interisland.origin.update;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.origin.serial.Hold;
+import interisland.origin.serial.SerialLimit;
+import interisland.origin.zones.LastUpdates;
+import interisland.zone.file.Base;
+import interisland.zone.journal.Draft;
+import java.util.Optional;
+
+/** An own zone's draft during one command, with the rules that each of its changes must keep. */
+final class OpenZone {
+  final Draft draft;
+  private final Name apex;
+  private final SerialLimit limit;
+  private final LastUpdates lastUpdates;
+  private final boolean refusesUpdates;
+
+  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates) {
+    this.draft = draft;
+    this.limit = limit;
+    this.lastUpdates = lastUpdates;
+    apex = draft.soa().owner();
+    refusesUpdates = lastUpdates.refusesUpdates(apex);
+  }
+
+  /** Runs {@code apply}, which adds a client's update to the draft, or refuses the update. */
+  void update(Change change, Runnable apply) {
+    if (refusesUpdates) {
+      throw new Refusal(
+          Refusal.Reason.FORBIDDEN,
+          "the zone %s is kept in files, and takes no updates; `interisland zone set %1$s --updates` allows them"
+              .formatted(apex));
+    }
+    admit(change);
+    apply.run();
+  }
+
+  /** The same for a transaction, which may be a load. */
+  void take(Transaction transaction, Change change, Runnable apply) {
+    if (!transaction.isLoad()) {
+      update(change, apply);
+      return;
+    }
+    admit(change);
+    Optional<Base> lastUpdate = lastUpdates.of(draft.soa(), draft.head());
+    apply.run();
+    lastUpdates.loaded(draft.soa(), draft.head(), lastUpdate);
+  }
+
+  private void admit(Change change) {
+    // An acknowledgement states a serial, so a zone that is held back takes only what frees it.
+    if (limit.hold() == Hold.FORMED_AGAIN) {
+      throw heldBack("as this island was formed again");
+    } else if (limit.hold() != null && !change.signsNewVersion()) {
+      throw heldBack("and takes only a new signed version");
+    }
+    int from = Serials.of(draft.soa());
+    int to = change.nextSerial();
+    if (limit.allows(from, to) || draft.pieces() > 0 || !change.changesNothing()) {
+      limit.admit(from, to);
+    }
+  }
+
+  private Refusal heldBack(String how) {
+    return new Refusal(
+        Refusal.Reason.CONFLICT,
+        "the zone %s is held back, %s; see `interisland status`".formatted(apex, how));
+  }
+}

@@ -1,0 +1,42 @@
+package interisland.zone.file;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.Head;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names the last update that a zone file has seen, by the version that the update made.
+ *
+ * @param chain the start of that version's hash chain, which no other history shares
+ */
+public record Base(int serial, long chain) {
+  /** How an export's comment begins. The base follows. */
+  public static final String MARK = "; interisland: base ";
+
+  private static final Pattern TEXT = Pattern.compile("(\\d{1,10})-(\\p{XDigit}{16})");
+
+  public static Base of(Rr soa, Head head) {
+    return new Base(Serials.of(soa), ByteBuffer.wrap(head.chain()).getLong());
+  }
+
+  public static Base parse(String text) {
+    Matcher parts = TEXT.matcher(text);
+    if (!parts.matches()) {
+      throw Refusal.invalid(
+          "'%s' is not a base. `zone export` writes one, such as 7-0123456789abcdef"
+              .formatted(text));
+    }
+    return new Base(
+        (int) Long.parseLong(parts.group(1)), HexFormat.fromHexDigitsToLong(parts.group(2)));
+  }
+
+  @Override
+  public String toString() {
+    return Integer.toUnsignedString(serial) + "-" + HexFormat.of().toHexDigits(chain);
+  }
+}
