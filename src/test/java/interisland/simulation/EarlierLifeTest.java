@@ -3,6 +3,7 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.origin.suffixes.Resume;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
@@ -23,7 +24,6 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
@@ -139,9 +139,7 @@ class EarlierLifeTest {
     assertThat(gateway("mars").island().tickets().open()).isOne();
 
     if (rewound) {
-      order("earth", new Rewind(ALL));
-    } else {
-      restore(backUp());
+      order("earth", new Rewind(ALL)); order("earth", Resume.ALL); } else { restore(backUp());
       order("mars", new FeedCommand.Adopt("earth"));
     }
     world.run(20_000);
@@ -176,9 +174,7 @@ class EarlierLifeTest {
   @Test
   void aZoneThatIsAddedAgainLeapsAndMeanwhileNoCopyReplacesTheNeighbours() {
     start(Neighbour.WHOLE);
-    formAgain(0);
-    ask("earth");
-    order("mars", new FeedCommand.Adopt("earth"));
+    formAgain(0); order("earth", Resume.ALL); world.run(20_000); ask("earth"); order("mars", new FeedCommand.Adopt("earth"));
     world.run(20_000);
     assertThat(serial("mars")).isEqualTo(278);
 
@@ -205,9 +201,7 @@ class EarlierLifeTest {
   @Test
   void anOrderToRewindShowsTheZoneAsItIsForGood() {
     start(Neighbour.WHOLE);
-    formAgain(0);
-    ask("earth");
-    order("mars", new FeedCommand.Adopt("earth"));
+    formAgain(0); order("earth", Resume.ALL); world.run(20_000); ask("earth"); order("mars", new FeedCommand.Adopt("earth"));
     world.run(20_000);
 
     assertThat(order("earth", new Rewind(ALL))).containsExactly(EARTH);
@@ -261,7 +255,7 @@ class EarlierLifeTest {
 
   @ParameterizedTest
   @EnumSource(names = "NOTHING", mode = EnumSource.Mode.EXCLUDE)
-  void anOrderToHideOutlivesARestoreFromAnEarlierBackup(Neighbour mars) {
+  void anOrderToHideThatIsRepeatedBeforeResumeComesInTime(Neighbour mars) {
     start(mars);
     Name medical = Name.of("medical.earth.");
     List<ZonePattern> patterns =
@@ -272,9 +266,12 @@ class EarlierLifeTest {
     order("earth", new FeedCommand.Hide(patterns));
     world.run(20_000);
 
-    restore(backup);
-    for (String island :
-        mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : List.of("mars")) {
+restoreClosed(backup);
+assertThat(alarms("mars")).isEmpty();
+order("earth", new FeedCommand.Hide(patterns));
+order("earth", Resume.ALL);
+world.run(40_000);
+for (String island : mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : List.of("mars")) {
       order(island, new FeedCommand.Adopt("earth"));
       world.run(40_000);
     }
@@ -285,9 +282,7 @@ class EarlierLifeTest {
     assertThat(alarms("earth")).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestoredOriginTellsANewIslandNothingUntilItKnowsWhatItHid(boolean dismissed) {
+  @Test void aRestoredOriginTellsANewIslandNothingUntilItResumes() {
     world =
         new World(
                 new Blueprint()
@@ -301,24 +296,19 @@ class EarlierLifeTest {
             .start();
     world.run(20_000);
     Path backup = backUp();
-    world.space().cutOff("mars", true);
-    restore(backup);
+    restoreClosed(backup);
 
     ask("luna");
     world.run(40_000);
     assertThat(answer("luna").status()).isEqualTo(Answer.Status.MISS);
     assertThat(gateway("luna").island().feeds().isListed(EARTH)).isFalse();
-    assertThat(alarms("earth")).contains("hiding-unknown");
+    assertThat(alarms("earth")).contains("awaits-resume");
 
-    if (dismissed) {
-      order("earth", new FeedCommand.Dismiss("mars"));
-    } else {
-      world.space().cutOff("mars", false);
-    }
-    world.run(120_000);
+    order("earth", Resume.ALL);
+world.run(120_000);
     assertThat(serial("luna")).isEqualTo(1001);
     assertThat(gateway("luna").island().feeds().isListed(EARTH)).isTrue();
-    assertThat(alarms("earth")).doesNotContain("hiding-unknown");
+    assertThat(alarms("earth")).doesNotContain("awaits-resume");
   }
 
   @ParameterizedTest
@@ -603,8 +593,7 @@ class EarlierLifeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,remove", "true,remove", "false,rewind", "false,undo", "true,undo"})
-  void aZoneThatMovedAwayBeforeTheRestoreMisses(boolean knownToTheBackup, String cure) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"}) void aZoneThatMovedAwayBeforeTheRestoreMisses(boolean knownToTheBackup, boolean undone) {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path before = backUp();
@@ -622,21 +611,15 @@ class EarlierLifeTest {
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
     assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
 
-    switch (cure) {
-      case "remove" -> order("earth", new OwnZoneCommand.Remove(SHOP));
-      case "rewind" -> order("earth", new Rewind(ALL));
-      default -> {
-        giveMars(false);
-        world.run(20_000);
-        assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
-        order("earth", new Rewind(ALL));
-      }
-    }
-    world.run(20_000);
+    if (undone) {giveMars(false); world.run(20_000);}
+assertThat(order("earth", new Rewind(ALL))).isEmpty();
+assertThat(order("earth", Resume.ALL)).isEmpty();
+assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
+
+order("earth", new OwnZoneCommand.Remove(SHOP));
+world.run(20_000);
     assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
-    assertThat(LapsedZones.has(gateway("earth").island().state().store(), SHOP)).isFalse();
-    if (!cure.equals("remove")) {
-      assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+    if (undone) {add(SHOP, 5000); world.run(1000);assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
     }
   }
 
@@ -653,7 +636,7 @@ class EarlierLifeTest {
     assertThat(shownSerialsOfShop()).isEmpty();
     assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
     assertThat(setSerial(SHOP, 2))
-        .hasMessageContaining("moved away before this island was restored");
+        .hasMessageContaining("this island was restored");
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     add(SHOP, 5000);
@@ -667,16 +650,17 @@ class EarlierLifeTest {
   }
 
   @Test
-  @KnownBug("move-unheard-after-restore")
   void aZoneThatMovedAwayShowsNoOlderSerialBeforeTheMoveIsHeard() {
     Path backup = backUpAndShowShopAtMarsSerial();
 
     world.space.cutOff("earth", true);
-    restore(backup);
+    restoreClosed(backup);
+assertThat(shownSerialsOfShop()).isEmpty();
 
-    assertThat(shownSerialsOfShop())
-        .as("move-unheard-after-restore")
-        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+order("earth", new Resume(List.of(EARTH), List.of(SHOP)));
+world.run(1000);
+assertThat(serial("earth")).isEqualTo(1278);
+assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
   }
 
   @Test
@@ -832,11 +816,9 @@ class EarlierLifeTest {
             List.of(),
             leap),
         List.of());
-    earth.machines().forEach(Machine::start);
-    world.run(40_000);
-  }
+    earth.machines().forEach(Machine::start); if (leap != 0) {earth.resume();} world.run(40_000); }
 
-  private Path backUp() {
+ private Path backUp() {
     try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
       return Operator.copy(pinned.folder());
     }
@@ -847,7 +829,9 @@ class EarlierLifeTest {
     world.run(40_000);
   }
 
-  private void add(Name apex, int serial) {
+  private void restoreClosed(Path backup) {world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of()); world.run(40_000);}
+
+private void add(Name apex, int serial) {
     add(apex, serial, false);
   }
 

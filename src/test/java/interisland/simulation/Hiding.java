@@ -37,7 +37,7 @@ final class Hiding implements Story {
   /** The name that was written once the faults had ended. */
   private @Nullable Name closing;
 
-  /** The island's epoch when it acknowledged the last order to hide. A restore may undo that. */
+  /** The island's epoch when it acknowledged the last order to hide, or 0. After a restore the order is repeated before `resume`, so the zone stays hidden throughout. */
   private long hiddenIn;
 
   /** One of these may still take effect, and rightly publish the zone. */
@@ -108,7 +108,15 @@ final class Hiding implements Story {
     return Optional.empty();
   }
 
-  /** Gives the orders that are missing, if any. */
+  @Override
+public boolean repeatOrders(Site restored) {
+Machine machine = zones.desk(home).orElse(null);
+if (!restored.equals(home) || hiddenIn == 0) {return true;}
+if (machine != null && !isSurelyHidden()) {hide(machine);}
+return isSurelyHidden();
+}
+
+/** Gives the orders that are missing, if any. */
   private boolean isAsWanted() {
     Machine machine = zones.desk(home).orElse(null);
     if (machine == null) {
@@ -131,13 +139,8 @@ final class Hiding implements Story {
 
   private void hideOrPublish(Machine through) {
     if (wanted) {
-      long epoch = through.gateway().island().state().epoch();
-      int before = unansweredOrdersToPublish == 0 ? ordersToPublish : -1;
-      zones.order(
-          through,
-          new FeedCommand.Hide(patterns),
-          () -> hiddenIn = before == ordersToPublish ? epoch : 0);
-    } else {
+      hide(through);
+} else {
       hiddenIn = 0;
       secrets.clear();
       ordersToPublish++;
@@ -146,14 +149,19 @@ final class Hiding implements Story {
     }
   }
 
-  private boolean isSurelyHidden() {
+  private void hide(Machine through) {
+long epoch = through.gateway().island().state().epoch();
+int before = unansweredOrdersToPublish == 0 ? ordersToPublish : -1;
+zones.order(through, new FeedCommand.Hide(patterns), () -> hiddenIn = before == ordersToPublish ? epoch : 0);
+}
+
+private boolean isSurelyHidden() {
     return zones.island(home).filter(island -> island.state().epoch() == hiddenIn).isPresent();
   }
 
   private void write(Name owner, Runnable saved) {
     Rr record = zones.newAddress(owner);
-    if (isSurelyHidden()) {
-      secrets.add(record);
+    if (hiddenIn != 0) { secrets.add(record);
     }
     zones.write(home, apex, record, saved);
   }

@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import java.util.function.BooleanSupplier;
 import interisland.node.gateway.Gateway;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
@@ -26,6 +27,7 @@ final class Hosts {
   final Availability availability;
   final TicketHolders holders;
   long timed;
+BooleanSupplier awaitsResume = () -> false;
   private final Workload workload;
   private final Referee referee;
   private final RandomGenerator random;
@@ -83,6 +85,7 @@ final class Hosts {
   private void askLocal(Machine machine) {
     Question question = new Question(workload.host(workload.pick(own).apex), Type.A, false);
     List<Reply> got = new ArrayList<>();
+boolean mayMiss = awaitsResume.getAsBoolean();
     askDns(machine, question, got::add);
     site.world.outside.schedule(
         Availability.DEADLINE_MS,
@@ -90,7 +93,7 @@ final class Hosts {
           if (availability.obliges(machine)) {
             timed++;
             referee.require(
-                !got.isEmpty() && got.getFirst().status() != Answer.Status.MISS,
+                !got.isEmpty() && (mayMiss || got.getFirst().status() != Answer.Status.MISS),
                 Invariant.P5_LOCAL_NAMES_AT_ONCE,
                 () -> machine + " did not answer " + question + " in time");
           }

@@ -108,7 +108,7 @@ final class Move implements Story {
       return Optional.of(apex + " never finishes its move to " + target.name());
     }
     if (!closed) {
-      zones.rewindIfLapsed(target, apex);
+      zones.removeIfOutdated(target, apex);
       zones.write(target, apex, zones.newAddress(www), () -> closed = true);
       return Optional.of(apex + " takes no update at " + target.name());
     }

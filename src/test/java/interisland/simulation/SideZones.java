@@ -8,7 +8,6 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.node.gateway.Island;
-import interisland.origin.serial.LapsedZones;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -196,7 +195,7 @@ final class SideZones {
     for (Site site : world.sites()) {
       if (island(site)
           .map(island -> island.state().view().zones().get(apex))
-          .filter(zone -> zone.info().barred())
+          .filter(zone -> zone.info().barred() && !zone.info().origin().equals(site.name()))
           .isPresent()) {
         rewound.add(new StateContext(site, apex));
         order(site, new Rewind(List.of(new ZonePattern(apex))));
@@ -205,11 +204,11 @@ final class SideZones {
   }
 
   /** Answers `moved-before-restore` at an island whose suffix has come back. */
-  void rewindIfLapsed(Site site, Name apex) {
+  void removeIfOutdated(Site site, Name apex) {
     site.leader()
         .filter(Machine::serves)
-        .filter(leader -> LapsedZones.has(leader.gateway().island().state().store(), apex))
-        .ifPresent(leader -> order(leader, new Rewind(List.of(new ZonePattern(apex))), () -> {}));
+        .filter(leader -> leader.gateway().island().suffixes().isOutdated(apex))
+        .ifPresent(leader -> order(leader, new OwnZoneCommand.Remove(apex), () -> {}));
   }
 
   /**

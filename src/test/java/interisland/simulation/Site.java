@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import interisland.origin.suffixes.Resume;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
@@ -75,14 +76,28 @@ public final class Site {
     machines.stream().skip(1).forEach(machine -> Founding.foundLike(machine.disk, first));
   }
 
-  /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
+  /** As {@link #restoreClosed}, and resumes every suffix as soon as the island has a leader. */
   Restoration.Outcome restore(Path checkpoint, List<Machine> onto, int leap) {
     return restore(checkpoint, onto, leap, Map.of());
   }
 
   Restoration.Outcome restore(
       Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
-    for (Machine machine : machines) {
+Restoration.Outcome outcome = restoreClosed(checkpoint, onto, leap, serials);
+resume();
+return outcome;
+}
+
+/** Resumes every suffix as soon as the island has a leader. */
+void resume() {
+if (!world.runUntil(() -> leader().filter(Machine::serves).isPresent(), 60_000)) {
+throw new IllegalStateException(name() + " has no leader");
+}
+world.await(leader().orElseThrow().gateway().island().state().propose(Resume.ALL));
+}
+
+/** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
+Restoration.Outcome restoreClosed(Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) { for (Machine machine : machines) {
       machine.kill();
       machine.disk = new MemoryDisk();
     }

@@ -46,6 +46,7 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
+final Resumption resumption;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
@@ -64,13 +65,15 @@ final class Trial {
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
     operator = new Operator(this);
+resumption = new Resumption(this);
     this.seed = seed;
     bulkLeft = layout.bulky ? 2 : 0;
     for (Site site : world.sites()) {
       Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
       its.holders.shown = () -> faults.promised(site);
       its.holders.namesMayGo = () -> requests.namesMayGo;
-      hosts.put(site, its);
+      its.awaitsResume = () -> resumption.isAwaited(site);
+hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
     }
     // The stories have a generator of their own, so a seed that draws none is not changed by them.
@@ -96,6 +99,7 @@ final class Trial {
     histories.saved =
         (site, version) -> {
           hosts(site).answers.saved(version);
+resumption.saved(site);
           faults.promised(site);
         };
     histories.applied =

@@ -8,7 +8,8 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
-          new RelayStep());
+          new HidingStep(), //
+ new RelayStep());
 
   private Steps() {}
 }

@@ -64,13 +64,7 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean placeless;
 
-    /** Whether it was founded together with us, and so reads format 4 though it has not said so. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean seeded;
-
-    /** The time of the hiding note that it has been sent, or 0. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    long noteSent;
+    
 
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.base.health.Alarms;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
@@ -44,9 +45,10 @@ final class Rig {
           () -> 1_800_000_000_000L + this.skippedMs + scheduler.millis());
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
   final List<Name> infoChanges = new ArrayList<>();
-  final Upstream upstream =
+  final OwnSuffixes suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, () -> federation("earth.")));
+final Upstream upstream =
       replica.state.add(
-          new Upstream(replica.state, ledger, () -> federation("earth."), infoChanges::add));
+          new Upstream(replica.state, ledger, () -> federation("earth."), suffixes, infoChanges::add));
   final OwnZones ownZones =
       replica.state.add(
           new OwnZones(

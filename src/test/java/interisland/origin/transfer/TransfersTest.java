@@ -199,7 +199,7 @@ class TransfersTest {
 
   @Test
   void aSerialThatWasShownWithOtherRecordsGivesTheWholeZone() throws IOException {
-    rig.replica.state.add(new SerialGuard(rig.replica.state, rig.ledger, _ -> {}));
+    rig.replica.state.add(new SerialGuard(rig.replica.state, rig.ledger, _ -> false, _ -> {}));
     rig.create(2, List.of(A));
     rig.create(1, List.of());
     rig.change(2, List.of(), List.of(B));
@@ -268,7 +268,7 @@ class TransfersTest {
 
   private void rewindAndReach3() {
     var state = rig.replica.state;
-    state.add(new SerialGuard(state, rig.ledger, _ -> {}));
+    state.add(new SerialGuard(state, rig.ledger, _ -> false, _ -> {}));
     rig.create(1, List.of());
     ZoneInfo heldBack = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, true);
     rig.replica.entry(() -> state.zones().setInfo(EARTH, heldBack));

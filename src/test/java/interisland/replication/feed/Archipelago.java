@@ -3,6 +3,8 @@ package interisland.replication.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.origin.suffixes.Resume;
+import interisland.origin.suffixes.OwnSuffixes;
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
 import interisland.base.time.Scheduler;
@@ -193,7 +195,8 @@ final class Archipelago {
     final LocalReplica replica;
     final Ledger ledger;
     final MemoryTransport transport;
-    final Feeds feeds;
+    final OwnSuffixes suffixes;
+final Feeds feeds;
     final Directory directory;
     long clockErrorMs;
     private final Random random;
@@ -213,10 +216,9 @@ final class Archipelago {
       directory.found(federation, List.of(CheapCurves.key(name)));
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
       transport = network.join(replica);
-      feeds =
-          replica.state.add(
-              new Feeds(replica.state, ledger, transport, directory, () -> name.getBytes(UTF_8)));
-      replica.state.add(new SerialGuard(replica.state, ledger, feeds::released));
+      suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, directory::federation));
+feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
+      replica.state.add(new SerialGuard(replica.state, ledger, suffixes::bars, feeds::released));
     }
 
     Partials addPartials() {
@@ -325,12 +327,14 @@ final class Archipelago {
       }
     }
 
-    /** Becomes what a restore from a backup of this moment would be. */
-    void restore() {
+    /** Becomes what a restore from a backup of this moment would be, and is resumed. */
+void restore() {restoreClosed(); order(Resume.ALL);}
+
+void restoreClosed() {
       replica.state.found(replica.state.epoch() + 1, now());
       replica.entry(
           () -> {
-            feeds.restoring();
+            feeds.restoring(); suffixes.pause();
             for (Zone zone : replica.state.zones().snapshot().all()) {
               if (zone.info().origin().equals(name)) {
                 create(zone.apex().toString(), 5, Serials.of(zone.soa()) + 1000);

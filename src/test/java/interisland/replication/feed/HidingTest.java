@@ -27,7 +27,7 @@ import org.xbill.DNS.Type;
 /** What is hidden stays hidden, whatever comes late. Restores are in the simulation's tests. */
 class HidingTest {
   private static final List<ZonePattern> MEDICAL = Archipelago.patterns("medical.earth.");
-  private static final List<ZonePattern> VAULT = Archipelago.patterns("vault.earth.");
+  
 
   private final Archipelago sea = new Archipelago("earth-mars");
   private final Island earth = sea.found("earth");
@@ -63,123 +63,13 @@ class HidingTest {
     assertThat(mars.alarms()).isEmpty();
   }
 
-  @Test
-  void anOlderNoteHidesNothingThatWasPublishedSince() {
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    byte[] note = earth.feeds.hidingNote();
-    earth.order(new FeedCommand.Publish(MEDICAL));
-    earth.restart();
 
-    assertThat(earth.order(new FeedCommand.Recall(note))).isFalse();
-    assertThat(earth.feeds.status().hidden()).isEmpty();
-  }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOlderNoteHidesNothingThatARecalledNoteHadPublished(boolean lostAgain) {
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    byte[] older = earth.feeds.hidingNote();
-    earth.order(new FeedCommand.Publish(MEDICAL));
-    byte[] later = earth.feeds.hidingNote();
-    sea.run(5000);
 
-    Island rebuilt = sea.found("earth");
-    rebuilt.order(new FeedCommand.Hide(VAULT));
-    rebuilt.order(new FeedCommand.Recall(later));
-    rebuilt.restart();
-    if (lostAgain) {
-      byte[] latest = rebuilt.feeds.hidingNote();
-      rebuilt = sea.found("earth");
-      rebuilt.order(new FeedCommand.Recall(latest));
-    }
 
-    assertThat(rebuilt.order(new FeedCommand.Recall(older))).isFalse();
-    assertThat(rebuilt.feeds.status().hidden()).isEqualTo(VAULT);
-  }
 
-  @Test
-  void aLaterNoteThatNeverKnewOfAnOrderDoesNotOutrankIt() {
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    byte[] older = earth.feeds.hidingNote();
-    sea.run(5000);
-    Island second = sea.found("earth");
-    second.order(new FeedCommand.Hide(VAULT));
-    byte[] later = second.feeds.hidingNote();
 
-    Island third = sea.found("earth");
-    third.order(new FeedCommand.Recall(later));
-    third.order(new FeedCommand.Recall(older));
 
-    assertThat(third.feeds.status().hidden()).containsAll(MEDICAL).containsAll(VAULT);
-  }
-
-  @Test
-  void aNoteOfAnEarlierEpochHidesNothingThatALaterOnePublished() {
-    Island mars = sea.found("mars", "earth.");
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    publishAfterARestore();
-    mars.restart();
-
-    Island rebuilt = sea.found("earth");
-    sea.run(70_000);
-    assertThat(rebuilt.feeds.status().hidden()).isEqualTo(VAULT);
-  }
-
-  @Test
-  void aNoteOfAnEarlierEpochHidesNothingOnceItsPublicationIsForgotten() {
-    sea.found("mars", "earth.");
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    publishAfterARestore();
-    earth.order(new FeedCommand.Publish(VAULT));
-    List<ZonePattern> many =
-        IntStream.range(0, Choice.MAX_PATTERNS)
-            .mapToObj(i -> ZonePattern.of("z" + i + ".earth."))
-            .toList();
-    earth.order(new FeedCommand.Hide(many));
-    earth.order(new FeedCommand.Publish(many));
-    sea.run(70_000);
-
-    earth.restart();
-    earth.restore();
-    sea.run(70_000);
-    assertThat(earth.feeds.status().hidden()).isEmpty();
-  }
-
-  private void publishAfterARestore() {
-    sea.run(70_000);
-    earth.restore();
-    sea.run(70_000);
-    earth.order(new FeedCommand.Publish(MEDICAL));
-    earth.order(new FeedCommand.Hide(VAULT));
-    sea.run(70_000);
-  }
-
-  @Test
-  void onlyItsOwnIslandCanReadOrMakeANote() {
-    Island mars = sea.found("mars");
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    byte[] note = earth.feeds.hidingNote().clone();
-    assertThat(new String(note, ISO_8859_1)).doesNotContain("medical");
-    assertThat(mars.order(new FeedCommand.Recall(note))).isFalse();
-
-    Island rebuilt = sea.found("earth");
-    note[note.length / 2] ^= 1;
-    assertThat(rebuilt.order(new FeedCommand.Recall(note))).isFalse();
-    assertThat(rebuilt.order(new FeedCommand.Recall(new byte[3]))).isFalse();
-    note[note.length / 2] ^= 1;
-    assertThat(rebuilt.order(new FeedCommand.Recall(note))).isTrue();
-    assertThat(rebuilt.feeds.status().hidden()).isEqualTo(MEDICAL);
-  }
-
-  @Test
-  void aSeededSubscriberIsSentTheNoteBeforeItHasEverWritten() {
-    Island seeded = sea.new Island("earth");
-    seeded.replica.entry(() -> seeded.feeds.seed(Map.of("mars", MEDICAL), List.of()));
-
-    seeded.order(new FeedCommand.Hide(MEDICAL));
-
-    assertThat(notesSent()).isOne();
-  }
 
   @Test
   void aZoneStaysHiddenWhicheverIslandHearsOfItsMoveFirst() {
@@ -214,14 +104,6 @@ class HidingTest {
     assertThat(earth.feeds.status().hidden()).isEmpty();
   }
 
-  @Test
-  void aRestoredOriginThatHasHeardNobodySaysWhyItSendsNothing() {
-    sea.awaitEqual("earth", earth, sea.found("mars", "earth."));
-    sea.network.lost = _ -> true;
-    earth.restore();
-    sea.run(5000);
-    assertThat(earth.alarms()).anyMatch(alarm -> alarm.startsWith("hiding-unknown"));
-  }
 
   @Test
   void aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn() {
@@ -262,10 +144,4 @@ class HidingTest {
     }
   }
 
-  private long notesSent() {
-    return sea.network.sent.stream()
-        .filter(sent -> sent.channel() == Transport.Channel.CONTROL)
-        .filter(sent -> Control.decode(sent.bytes()).body() instanceof Control.Note)
-        .count();
-  }
 }
