@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.origin.suffixes.Resume;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
@@ -26,6 +25,7 @@ import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.Rewind;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
@@ -139,7 +139,10 @@ class EarlierLifeTest {
     assertThat(gateway("mars").island().tickets().open()).isOne();
 
     if (rewound) {
-      order("earth", new Rewind(ALL)); order("earth", Resume.ALL); } else { restore(backUp());
+      order("earth", new Rewind(ALL));
+      order("earth", Resume.ALL);
+    } else {
+      restore(backUp());
       order("mars", new FeedCommand.Adopt("earth"));
     }
     world.run(20_000);
@@ -174,7 +177,11 @@ class EarlierLifeTest {
   @Test
   void aZoneThatIsAddedAgainLeapsAndMeanwhileNoCopyReplacesTheNeighbours() {
     start(Neighbour.WHOLE);
-    formAgain(0); order("earth", Resume.ALL); world.run(20_000); ask("earth"); order("mars", new FeedCommand.Adopt("earth"));
+    formAgain(0);
+    order("earth", Resume.ALL);
+    world.run(20_000);
+    ask("earth");
+    order("mars", new FeedCommand.Adopt("earth"));
     world.run(20_000);
     assertThat(serial("mars")).isEqualTo(278);
 
@@ -201,7 +208,11 @@ class EarlierLifeTest {
   @Test
   void anOrderToRewindShowsTheZoneAsItIsForGood() {
     start(Neighbour.WHOLE);
-    formAgain(0); order("earth", Resume.ALL); world.run(20_000); ask("earth"); order("mars", new FeedCommand.Adopt("earth"));
+    formAgain(0);
+    order("earth", Resume.ALL);
+    world.run(20_000);
+    ask("earth");
+    order("mars", new FeedCommand.Adopt("earth"));
     world.run(20_000);
 
     assertThat(order("earth", new Rewind(ALL))).containsExactly(EARTH);
@@ -266,12 +277,13 @@ class EarlierLifeTest {
     order("earth", new FeedCommand.Hide(patterns));
     world.run(20_000);
 
-restoreClosed(backup);
-assertThat(alarms("mars")).isEmpty();
-order("earth", new FeedCommand.Hide(patterns));
-order("earth", Resume.ALL);
-world.run(40_000);
-for (String island : mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : List.of("mars")) {
+    restoreClosed(backup);
+    assertThat(alarms("mars")).isEmpty();
+    order("earth", new FeedCommand.Hide(patterns));
+    order("earth", Resume.ALL);
+    world.run(40_000);
+    for (String island :
+        mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : List.of("mars")) {
       order(island, new FeedCommand.Adopt("earth"));
       world.run(40_000);
     }
@@ -282,7 +294,8 @@ for (String island : mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : 
     assertThat(alarms("earth")).isEmpty();
   }
 
-  @Test void aRestoredOriginTellsANewIslandNothingUntilItResumes() {
+  @Test
+  void aRestoredOriginTellsANewIslandNothingUntilItResumes() {
     world =
         new World(
                 new Blueprint()
@@ -305,7 +318,7 @@ for (String island : mars == Neighbour.THROUGH_A_HUB ? List.of("hub", "mars") : 
     assertThat(alarms("earth")).contains("awaits-resume");
 
     order("earth", Resume.ALL);
-world.run(120_000);
+    world.run(120_000);
     assertThat(serial("luna")).isEqualTo(1001);
     assertThat(gateway("luna").island().feeds().isListed(EARTH)).isTrue();
     assertThat(alarms("earth")).doesNotContain("awaits-resume");
@@ -593,7 +606,8 @@ world.run(120_000);
   }
 
   @ParameterizedTest
-  @CsvSource({"false,false", "true,false", "false,true", "true,true"}) void aZoneThatMovedAwayBeforeTheRestoreMisses(boolean knownToTheBackup, boolean undone) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void aZoneThatMovedAwayBeforeTheRestoreMisses(boolean knownToTheBackup, boolean undone) {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path before = backUp();
@@ -611,15 +625,21 @@ world.run(120_000);
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
     assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
 
-    if (undone) {giveMars(false); world.run(20_000);}
-assertThat(order("earth", new Rewind(ALL))).isEmpty();
-assertThat(order("earth", Resume.ALL)).isEmpty();
-assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
+    if (undone) {
+      giveMars(false);
+      world.run(20_000);
+    }
+    assertThat(order("earth", new Rewind(ALL))).isEmpty();
+    assertThat(order("earth", Resume.ALL)).isEmpty();
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
 
-order("earth", new OwnZoneCommand.Remove(SHOP));
-world.run(20_000);
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    world.run(20_000);
     assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
-    if (undone) {add(SHOP, 5000); world.run(1000);assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+    if (undone) {
+      add(SHOP, 5000);
+      world.run(1000);
+      assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
     }
   }
 
@@ -635,8 +655,7 @@ world.run(20_000);
     }
     assertThat(shownSerialsOfShop()).isEmpty();
     assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
-    assertThat(setSerial(SHOP, 2))
-        .hasMessageContaining("this island was restored");
+    assertThat(setSerial(SHOP, 2)).hasMessageContaining("this island was restored");
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     add(SHOP, 5000);
@@ -655,12 +674,12 @@ world.run(20_000);
 
     world.space.cutOff("earth", true);
     restoreClosed(backup);
-assertThat(shownSerialsOfShop()).isEmpty();
+    assertThat(shownSerialsOfShop()).isEmpty();
 
-order("earth", new Resume(List.of(EARTH), List.of(SHOP)));
-world.run(1000);
-assertThat(serial("earth")).isEqualTo(1278);
-assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
+    order("earth", new Resume(List.of(EARTH), List.of(SHOP)));
+    world.run(1000);
+    assertThat(serial("earth")).isEqualTo(1278);
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
   }
 
   @Test
@@ -816,9 +835,14 @@ assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
             List.of(),
             leap),
         List.of());
-    earth.machines().forEach(Machine::start); if (leap != 0) {earth.resume();} world.run(40_000); }
+    earth.machines().forEach(Machine::start);
+    if (leap != 0) {
+      earth.resume();
+    }
+    world.run(40_000);
+  }
 
- private Path backUp() {
+  private Path backUp() {
     try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
       return Operator.copy(pinned.folder());
     }
@@ -829,9 +853,12 @@ assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
     world.run(40_000);
   }
 
-  private void restoreClosed(Path backup) {world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of()); world.run(40_000);}
+  private void restoreClosed(Path backup) {
+    world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of());
+    world.run(40_000);
+  }
 
-private void add(Name apex, int serial) {
+  private void add(Name apex, int serial) {
     add(apex, serial, false);
   }
 

@@ -37,7 +37,10 @@ final class Hiding implements Story {
   /** The name that was written once the faults had ended. */
   private @Nullable Name closing;
 
-  /** The island's epoch when it acknowledged the last order to hide, or 0. After a restore the order is repeated before `resume`, so the zone stays hidden throughout. */
+  /**
+   * The island's epoch when it acknowledged the last order to hide, or 0. After a restore the order
+   * is repeated before `resume`, so the zone stays hidden throughout.
+   */
   private long hiddenIn;
 
   /** One of these may still take effect, and rightly publish the zone. */
@@ -109,14 +112,18 @@ final class Hiding implements Story {
   }
 
   @Override
-public boolean repeatOrders(Site restored) {
-Machine machine = zones.desk(home).orElse(null);
-if (!restored.equals(home) || hiddenIn == 0) {return true;}
-if (machine != null && !isSurelyHidden()) {hide(machine);}
-return isSurelyHidden();
-}
+  public boolean repeatOrders(Site restored) {
+    Machine machine = zones.desk(home).orElse(null);
+    if (!restored.equals(home) || hiddenIn == 0) {
+      return true;
+    }
+    if (machine != null && !isSurelyHidden()) {
+      hide(machine);
+    }
+    return isSurelyHidden();
+  }
 
-/** Gives the orders that are missing, if any. */
+  /** Gives the orders that are missing, if any. */
   private boolean isAsWanted() {
     Machine machine = zones.desk(home).orElse(null);
     if (machine == null) {
@@ -140,7 +147,7 @@ return isSurelyHidden();
   private void hideOrPublish(Machine through) {
     if (wanted) {
       hide(through);
-} else {
+    } else {
       hiddenIn = 0;
       secrets.clear();
       ordersToPublish++;
@@ -150,18 +157,22 @@ return isSurelyHidden();
   }
 
   private void hide(Machine through) {
-long epoch = through.gateway().island().state().epoch();
-int before = unansweredOrdersToPublish == 0 ? ordersToPublish : -1;
-zones.order(through, new FeedCommand.Hide(patterns), () -> hiddenIn = before == ordersToPublish ? epoch : 0);
-}
+    long epoch = through.gateway().island().state().epoch();
+    int before = unansweredOrdersToPublish == 0 ? ordersToPublish : -1;
+    zones.order(
+        through,
+        new FeedCommand.Hide(patterns),
+        () -> hiddenIn = before == ordersToPublish ? epoch : 0);
+  }
 
-private boolean isSurelyHidden() {
+  private boolean isSurelyHidden() {
     return zones.island(home).filter(island -> island.state().epoch() == hiddenIn).isPresent();
   }
 
   private void write(Name owner, Runnable saved) {
     Rr record = zones.newAddress(owner);
-    if (hiddenIn != 0) { secrets.add(record);
+    if (hiddenIn != 0) {
+      secrets.add(record);
     }
     zones.write(home, apex, record, saved);
   }

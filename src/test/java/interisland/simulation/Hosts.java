@@ -1,6 +1,5 @@
 package interisland.simulation;
 
-import java.util.function.BooleanSupplier;
 import interisland.node.gateway.Gateway;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
@@ -9,6 +8,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -27,7 +27,7 @@ final class Hosts {
   final Availability availability;
   final TicketHolders holders;
   long timed;
-BooleanSupplier awaitsResume = () -> false;
+  BooleanSupplier awaitsResume = () -> false;
   private final Workload workload;
   private final Referee referee;
   private final RandomGenerator random;
@@ -85,7 +85,7 @@ BooleanSupplier awaitsResume = () -> false;
   private void askLocal(Machine machine) {
     Question question = new Question(workload.host(workload.pick(own).apex), Type.A, false);
     List<Reply> got = new ArrayList<>();
-boolean mayMiss = awaitsResume.getAsBoolean();
+    boolean mayMiss = awaitsResume.getAsBoolean();
     askDns(machine, question, got::add);
     site.world.outside.schedule(
         Availability.DEADLINE_MS,

@@ -172,7 +172,8 @@ final class Operator {
     trial.referee.note(site.name() + " is restored onto " + onto);
     trial.hosts(site).bars.restored(backup.taken);
     for (Restoration.Renewed renewed :
-        site.restoreClosed(backup.checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR), Map.of())
+        site.restoreClosed(
+                backup.checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR), Map.of())
             .zones()) {
       if (trial.layout.model.has(renewed.apex())) {
         ZoneModel zone = trial.layout.model.zone(renewed.apex());
@@ -182,7 +183,7 @@ final class Operator {
     }
 
     trial.resumption.restored(site);
-trial.hosts(site).holders.restored(backup.tickets);
+    trial.hosts(site).holders.restored(backup.tickets);
     // Its own zones begin a new history, and as a hub or a subscriber it has gone back.
     trial.histories.continuity.historyMayBeGone((at, origin) -> !at.equals(origin));
     trial.requests.namesMayGo = true;

@@ -5,14 +5,13 @@ import interisland.replication.feed.FeedStatus;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
 /**
  * The operator's last step after a restore. It comes after a drawn time, once every story has
- * repeated the orders that the backup may lack. Until then the island must serve nothing of its own,
- * take no update, and let nothing of its new epoch reach another island.
+ * repeated the orders that the backup may lack. Until then the island must serve nothing of its
+ * own, take no update, and let nothing of its new epoch reach another island.
  */
 final class Resumption {
   private static final long LOOK_MS = 50;

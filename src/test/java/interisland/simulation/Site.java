@@ -3,7 +3,6 @@ package interisland.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import interisland.origin.suffixes.Resume;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
@@ -15,6 +14,7 @@ import interisland.federation.Federation;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Restoration;
+import interisland.origin.suffixes.Resume;
 import interisland.ticket.Tickets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,21 +83,23 @@ public final class Site {
 
   Restoration.Outcome restore(
       Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
-Restoration.Outcome outcome = restoreClosed(checkpoint, onto, leap, serials);
-resume();
-return outcome;
-}
+    Restoration.Outcome outcome = restoreClosed(checkpoint, onto, leap, serials);
+    resume();
+    return outcome;
+  }
 
-/** Resumes every suffix as soon as the island has a leader. */
-void resume() {
-if (!world.runUntil(() -> leader().filter(Machine::serves).isPresent(), 60_000)) {
-throw new IllegalStateException(name() + " has no leader");
-}
-world.await(leader().orElseThrow().gateway().island().state().propose(Resume.ALL));
-}
+  /** Resumes every suffix as soon as the island has a leader. */
+  void resume() {
+    if (!world.runUntil(() -> leader().filter(Machine::serves).isPresent(), 60_000)) {
+      throw new IllegalStateException(name() + " has no leader");
+    }
+    world.await(leader().orElseThrow().gateway().island().state().propose(Resume.ALL));
+  }
 
-/** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
-Restoration.Outcome restoreClosed(Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) { for (Machine machine : machines) {
+  /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
+  Restoration.Outcome restoreClosed(
+      Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
+    for (Machine machine : machines) {
       machine.kill();
       machine.disk = new MemoryDisk();
     }

@@ -11,9 +11,11 @@ interface Story {
   void use();
 
   /** After a restore: repeats the orders that the island may have lost, and says if it has all. */
-default boolean repeatOrders(Site restored) {return true;}
+  default boolean repeatOrders(Site restored) {
+    return true;
+  }
 
-/** Its clients read what they are waiting for, before it can expire. */
+  /** Its clients read what they are waiting for, before it can expire. */
   default void collect() {}
 
   /** Once faults have stopped: repeats the orders that are missing, and says what is not yet so. */

@@ -46,7 +46,7 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
-final Resumption resumption;
+  final Resumption resumption;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
@@ -65,7 +65,7 @@ final Resumption resumption;
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
     operator = new Operator(this);
-resumption = new Resumption(this);
+    resumption = new Resumption(this);
     this.seed = seed;
     bulkLeft = layout.bulky ? 2 : 0;
     for (Site site : world.sites()) {
@@ -73,7 +73,7 @@ resumption = new Resumption(this);
       its.holders.shown = () -> faults.promised(site);
       its.holders.namesMayGo = () -> requests.namesMayGo;
       its.awaitsResume = () -> resumption.isAwaited(site);
-hosts.put(site, its);
+      hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
     }
     // The stories have a generator of their own, so a seed that draws none is not changed by them.
@@ -99,7 +99,7 @@ hosts.put(site, its);
     histories.saved =
         (site, version) -> {
           hosts(site).answers.saved(version);
-resumption.saved(site);
+          resumption.saved(site);
           faults.promised(site);
         };
     histories.applied =

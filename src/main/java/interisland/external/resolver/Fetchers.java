@@ -70,11 +70,13 @@ public final class Fetchers {
     }
     for (OutsideZone zone : outside.zones()) {
       if (!zone.zone().info().barred()) {
-fetchers.computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead)).run();
-} else if (fetchers.containsKey(zone.apex)) {
-stop();
-return;
-}
+        fetchers
+            .computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead))
+            .run();
+      } else if (fetchers.containsKey(zone.apex)) {
+        stop();
+        return;
+      }
     }
   }
 

@@ -9,7 +9,7 @@ final class Steps {
       List.of(
           new LogStep(), //
           new HidingStep(), //
- new RelayStep());
+          new RelayStep());
 
   private Steps() {}
 }

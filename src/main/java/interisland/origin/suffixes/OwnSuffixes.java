@@ -81,7 +81,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
           @Override
           public void replaced(Name apex) {
-            if (outdated.contains(apex) && ownZone(apex) == null) {current(apex);}
+            if (outdated.contains(apex) && ownZone(apex) == null) {
+              current(apex);
+            }
           }
         });
   }
@@ -201,15 +203,17 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /** Undoes {@link #outdated}, for a zone that is known to be the latest. Only in a command. */
-public void current(Name apex) {
-if (outdated.remove(apex)) {
-replica.store().delete(outdatedKey(apex));
-save();
-if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
-}
-}
+  public void current(Name apex) {
+    if (outdated.remove(apex)) {
+      replica.store().delete(outdatedKey(apex));
+      save();
+      if (ownZone(apex) != null) {
+        replica.zones().bar(apex, bars(apex));
+      }
+    }
+  }
 
-/** Whether {@link #outdated} was called for this zone. */
+  /** Whether {@link #outdated} was called for this zone. */
   public boolean isOutdated(Name apex) {
     return outdated.contains(apex);
   }
@@ -264,7 +268,6 @@ if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
     barZones();
   }
 
-
   @Override
   public void reload() {
     byte[] saved = replica.store().get(STATE);
@@ -295,7 +298,11 @@ if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
   /** A zone that is lost before it is resumed may have been another island's for any time. */
   private void outdateLostZones() {
     if (state.paused || !state.awaiting.turnedOn().isEmpty()) {
-      ownZones().map(Zone::apex).filter(apex -> awaitsResume(apex) && !isOurs(apex)).toList().forEach(this::outdated);
+      ownZones()
+          .map(Zone::apex)
+          .filter(apex -> awaitsResume(apex) && !isOurs(apex))
+          .toList()
+          .forEach(this::outdated);
     }
   }
 

@@ -64,8 +64,6 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean placeless;
 
-    
-
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;

@@ -1,6 +1,5 @@
 package interisland.external.xfr;
 
-import interisland.origin.suffixes.OwnSuffixes;
 import interisland.base.health.Alarms;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
@@ -11,6 +10,7 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.OwnZones;
 import interisland.zone.Zone;
 import interisland.zone.ZoneTables;
@@ -45,10 +45,12 @@ final class Rig {
           () -> 1_800_000_000_000L + this.skippedMs + scheduler.millis());
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
   final List<Name> infoChanges = new ArrayList<>();
-  final OwnSuffixes suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, () -> federation("earth.")));
-final Upstream upstream =
+  final OwnSuffixes suffixes =
+      replica.state.add(new OwnSuffixes(replica.state, ledger, () -> federation("earth.")));
+  final Upstream upstream =
       replica.state.add(
-          new Upstream(replica.state, ledger, () -> federation("earth."), suffixes, infoChanges::add));
+          new Upstream(
+              replica.state, ledger, () -> federation("earth."), suffixes, infoChanges::add));
   final OwnZones ownZones =
       replica.state.add(
           new OwnZones(

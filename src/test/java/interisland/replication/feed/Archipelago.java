@@ -1,10 +1,7 @@
 package interisland.replication.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.origin.suffixes.Resume;
-import interisland.origin.suffixes.OwnSuffixes;
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
 import interisland.base.time.Scheduler;
@@ -23,6 +20,8 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.Endings;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
@@ -196,7 +195,7 @@ final class Archipelago {
     final Ledger ledger;
     final MemoryTransport transport;
     final OwnSuffixes suffixes;
-final Feeds feeds;
+    final Feeds feeds;
     final Directory directory;
     long clockErrorMs;
     private final Random random;
@@ -217,7 +216,7 @@ final Feeds feeds;
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
       transport = network.join(replica);
       suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, directory::federation));
-feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
+      feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
       replica.state.add(new SerialGuard(replica.state, ledger, suffixes::bars, feeds::released));
     }
 
@@ -328,13 +327,17 @@ feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory,
     }
 
     /** Becomes what a restore from a backup of this moment would be, and is resumed. */
-void restore() {restoreClosed(); order(Resume.ALL);}
+    void restore() {
+      restoreClosed();
+      order(Resume.ALL);
+    }
 
-void restoreClosed() {
+    void restoreClosed() {
       replica.state.found(replica.state.epoch() + 1, now());
       replica.entry(
           () -> {
-            feeds.restoring(); suffixes.pause();
+            feeds.restoring();
+            suffixes.pause();
             for (Zone zone : replica.state.zones().snapshot().all()) {
               if (zone.info().origin().equals(name)) {
                 create(zone.apex().toString(), 5, Serials.of(zone.soa()) + 1000);

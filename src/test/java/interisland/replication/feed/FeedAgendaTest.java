@@ -21,7 +21,8 @@ class FeedAgendaTest {
   void follow() {
     Island earth = new Archipelago("earth-mars").found("earth");
     Context context =
-        new Context(earth.replica.state, earth.ledger, earth.transport, earth.directory, earth.suffixes);
+        new Context(
+            earth.replica.state, earth.ledger, earth.transport, earth.directory, earth.suffixes);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
       feeds.put("o" + i, new Feed(context, "o" + i, new Feed.State()));
     }

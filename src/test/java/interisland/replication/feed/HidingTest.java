@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
@@ -10,24 +9,18 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.origin.zones.Endings;
 import interisland.replication.feed.Archipelago.Island;
-import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** What is hidden stays hidden, whatever comes late. Restores are in the simulation's tests. */
 class HidingTest {
   private static final List<ZonePattern> MEDICAL = Archipelago.patterns("medical.earth.");
-  
 
   private final Archipelago sea = new Archipelago("earth-mars");
   private final Island earth = sea.found("earth");
@@ -63,14 +56,6 @@ class HidingTest {
     assertThat(mars.alarms()).isEmpty();
   }
 
-
-
-
-
-
-
-
-
   @Test
   void aZoneStaysHiddenWhicheverIslandHearsOfItsMoveFirst() {
     for (boolean heirFirst : List.of(false, true)) {
@@ -103,7 +88,6 @@ class HidingTest {
     sea.run(5000);
     assertThat(earth.feeds.status().hidden()).isEmpty();
   }
-
 
   @Test
   void aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn() {
@@ -143,5 +127,4 @@ class HidingTest {
       assertThat(luna.feeds.status().hidden()).isEqualTo(MEDICAL);
     }
   }
-
 }
