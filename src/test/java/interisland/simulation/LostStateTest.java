@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
-import interisland.dtn.bundle.Bundle;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.link.NeighbourStatus;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
-import interisland.federation.trust.Keyring;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.origin.update.Transaction;
@@ -190,18 +188,6 @@ class LostStateTest {
     assertThat(world.runUntil(this::hasArrived, 40_000)).isTrue();
   }
 
-  /** An earlier version takes an invitation for a probe, which it answers only in a contact. */
-  @Test
-  @KnownBug("wiped-relay-of-0.3")
-  void soDoesOneThatAnswersNoInvitation() {
-    world = found(1);
-    world.space.direction("earth", "orbiter").ignored = LostStateTest::isInvitation;
-    world.space.direction("tharsis", "orbiter").ignored = LostStateTest::isInvitation;
-    wipeRelayAfterLargePlan();
-
-    assertArrivesAtTheLinksRate("wiped-relay-of-0.3");
-  }
-
   @Test
   @KnownBug("wiped-relay-behind-an-agent")
   void soDoesOneThatAllReachThroughAgents() {
@@ -299,12 +285,6 @@ class LostStateTest {
     long began = world.now();
     assertThat(world.runUntil(this::hasArrived, 640_000)).isTrue();
     assertThat(world.now() - began).as(bug).isLessThanOrEqualTo(40_000);
-  }
-
-  /** It is a probe with one more byte. */
-  private static boolean isInvitation(byte[] datagram) {
-    byte[] payload = Bundle.decode(datagram).payload();
-    return (payload[0] & 0xf) == 3 && payload.length == 2 + Keyring.MAC_BYTES;
   }
 
   private long sentToRelay() {

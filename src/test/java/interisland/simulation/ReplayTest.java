@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryDisk;
-import interisland.cluster.state.Formats;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.TransportStatus;
@@ -97,13 +96,6 @@ class ReplayTest {
 
   @Test
   void aRestoredIslandReadsNoneOfIt() {
-    assertThat(fragmentsReadAgainAfterRestoring(backUp())).isZero();
-  }
-
-  /** A restore raises the format. */
-  @Test
-  void norDoesOneWhoseBackupIsOfFormat3() {
-    Formats.lower(gateway("earth").island().state(), 3);
     assertThat(fragmentsReadAgainAfterRestoring(backUp())).isZero();
   }
 

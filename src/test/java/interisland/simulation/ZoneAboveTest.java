@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.cluster.state.Command;
-import interisland.cluster.state.Formats;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -15,7 +14,6 @@ import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
-import interisland.zone.Claim;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
@@ -119,42 +117,6 @@ class ZoneAboveTest {
         island("earth", List.of(Name.ROOT, EARTH), List.of(zone(Name.ROOT, ""), zone(CHILD, ""))),
         island("mars", List.of(Name.of("mars.")), List.of()));
     assertThat(lookUp("earth", EARTH, Type.A).status()).isEqualTo(Status.REFUSED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void inFormat3ClientsMissNoDsSetThatCommandsWouldNotAskFor(boolean childHasItsZone) {
-    start(
-        island("earth", List.of(EARTH), List.of(zone(EARTH, CUT))),
-        island("mars", List.of(CHILD), childHasItsZone ? List.of(zone(CHILD, "")) : List.of()));
-    var state = gateway("mars").island().state();
-    Formats.lower(state, 3);
-    assertThat(Lookup.answer(state.zones().snapshot(), CHILD, Type.DS, world.now()).status())
-        .isEqualTo(childHasItsZone ? Status.NODATA : Status.REFUSED);
-
-    world.run(5000);
-    assertThat(lookUp("mars", CHILD, Type.DS).status()).isEqualTo(Status.MISS);
-  }
-
-  @Test
-  void theSecondSuffixOfAnOlderOriginStillBarsItsZoneAbove() {
-    List<OwnZone> zones = List.of(zone(EARTH, ""), zone(WWW, ""));
-    start(
-        new Blueprint.Island("earth", 3, List.of(EARTH, CHILD), zones, List.of(), true),
-        island("mars", List.of(Name.of("mars.")), List.of()));
-    // With a member away, Earth cannot leave format 3 again.
-    List<Machine> machines = world.site("earth").machines();
-    machines.getLast().kill();
-    world.run(20_000);
-    for (Machine machine : machines.subList(0, 2)) {
-      var state = machine.gateway().island().state();
-      Formats.lower(state, 3);
-      state
-          .zones()
-          .setClaims(List.of(new Claim(EARTH, "earth", true), new Claim(CHILD, "earth", true)));
-    }
-    assertThat(fetch("mars", WWW, Type.DS).status()).isEqualTo(Status.NODATA);
-    assertThat(lookUp("mars", CHILD, Type.A).status()).isEqualTo(Status.REFUSED);
   }
 
   @Test

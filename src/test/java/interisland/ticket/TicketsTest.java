@@ -4,7 +4,6 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.base.time.IslandClock;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.zone.Claim;
@@ -442,44 +441,6 @@ class TicketsTest {
     assertThat(mars.inbox(host(1))).isEmpty();
     assertThat(mars.ask("dome.luna")).isNotIn(first, second);
     assertThatThrownBy(() -> mars.slip(first)).hasMessageContaining("no such ticket");
-  }
-
-  @Test
-  void aTicketOfFormat1KeepsItsIdAndIsAnswered() {
-    Island old = new Island(world, "luna");
-    old.replica.useFormat1();
-    world.link(false);
-    String id = old.ask("www.earth");
-    old.replica.upgrade();
-    world.settle();
-    assertThat(old.ask("www.earth")).isEqualTo(id);
-    String later = old.ask("b.earth");
-    world.link(true);
-    world.settle();
-    assertThat(old.inbox(host(1))).extracting(TicketReader.Slip::id).containsOnly(id, later);
-  }
-
-  @Test
-  void anUpgradeUnderAClockThatIsAheadExpiresNothingEarly() {
-    Island old = new Island(world, "luna");
-    old.replica.useFormat1();
-    String id = old.ask("www.earth");
-    world.settle();
-
-    world.skippedMs += 2 * Tickets.KEEP_ANSWERED_MS;
-    world.settle();
-    old.replica.upgrade();
-    world.settle();
-    assertThat(old.inbox(host(1))).extracting(TicketReader.Slip::id).containsOnly(id);
-
-    world.skippedMs += Tickets.KEEP_ANSWERED_MS;
-    old.replica
-        .state
-        .timekeeper()
-        .drive("luna-1", new IslandClock(world.clock, old.replica.state.loop()));
-    old.replica.state.start();
-    world.settle();
-    assertThat(old.inbox(host(1))).isEmpty();
   }
 
   @Test

@@ -15,7 +15,7 @@ class ClaimTest {
   private final Claim listed = new Claim(Name.of("earth"), "earth", true);
 
   @Test
-  void theFeedsStoreAClaimAsFormat3Does() {
+  void theFeedsDoNotStoreWhetherAClaimIsAwaited() {
     byte[] stored = Cbor.encode(listed);
     assertThat(new String(stored, ISO_8859_1)).contains("listed").doesNotContain("awaited");
     assertThat(Cbor.decode(stored, Claim.class)).isEqualTo(listed);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One node's knowledge of its cluster, at most half a second old.
  *
  * @param cluster the identity of the founding, in hexadecimal; empty if not yet known
- * @param format see {@link ReplicatedMachine#format}
+ * @param format the format of the stored state
  * @param leader the leader's name, if known
  * @param committed the last position known to be committed
  * @param checkpoint the position of the newest durable checkpoint

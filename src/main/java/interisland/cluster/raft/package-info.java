@@ -1,9 +1,2 @@
-/**
- * An island's replicated log. {@link interisland.cluster.raft.ClusterNode} runs a node, and {@link
- * interisland.cluster.raft.Founding} prepares its folder.
- *
- * <p>On the raft loop, {@code Participant} keeps the data folder and has MicroRaft order entries
- * into it. On the state loop, {@code Proposer} sends commands to the leader and {@code Applier}
- * reads committed entries back from disk, so a slow machine holds neither memory nor elections.
- */
+/** The adapter to MicroRaft, which elects a leader and commits entries. */
 package interisland.cluster.raft;

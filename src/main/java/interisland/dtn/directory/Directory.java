@@ -140,10 +140,9 @@ public final class Directory implements StateModule<DirectoryCommand> {
   @Override
   public void reload() {
     FederationState federationState =
-        new FederationState(
-            replica.island(), replica.store(), curves, replica.alarms(), () -> true, () -> {});
+        new FederationState(replica.island(), replica.store(), curves, replica.alarms(), () -> {});
     // An island forgets its lives only in a restore, which gives it another epoch.
-    Gossip gossip = new Gossip(federationState, notices, () -> replica.epoch(), () -> true);
+    Gossip gossip = new Gossip(federationState, notices, replica::epoch);
     loaded = new Rotation(federationState, gossip);
   }
 

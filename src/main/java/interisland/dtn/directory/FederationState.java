@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,6 @@ final class FederationState {
   final Alarms alarms;
   final StatementLog log;
   private final Curves curves;
-  private final BooleanSupplier takesRivals;
   private final Runnable changed;
   private final Map<String, PartyKey> parsed = new HashMap<>();
 
@@ -62,20 +60,9 @@ final class FederationState {
 
   private volatile @Nullable Known known;
 
-  /**
-   * Loads what the store has, if anything.
-   *
-   * @param takesRivals whether a statement that claims another party's suffix is taken, and {@link
-   *     Amendments#settled settled}
-   */
-  FederationState(
-      String self,
-      Store store,
-      Curves curves,
-      Alarms alarms,
-      BooleanSupplier takesRivals,
-      Runnable changed) {
-    this.takesRivals = takesRivals;
+  /** Loads what the store has, if anything. */
+  FederationState(String self, Store store, Curves curves, Alarms alarms, Runnable changed) {
+
     this.self = self;
     this.store = store;
     this.curves = curves;
@@ -310,9 +297,6 @@ final class FederationState {
           versions.put(subject, statement.version());
         }
         throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + subject + "' " + fault);
-      }
-      if (!takesRivals.getAsBoolean()) {
-        Amendments.requireFreeSuffixes(federation(), statement.body());
       }
       next = amended(contents(), statement.body(), statement.version());
       next = requireSelf(next);

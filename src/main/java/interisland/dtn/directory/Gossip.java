@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -59,7 +58,6 @@ final class Gossip {
   private final Notices notices;
   private final Batches batches;
   private final Map<String, GossipState> peers = new TreeMap<>();
-  private final BooleanSupplier usesEveryKey;
 
   /** For each silent neighbour, how long our log was when it was reminded. Not stored. */
   private final Map<String, Long> reminded = new TreeMap<>();
@@ -72,14 +70,9 @@ final class Gossip {
    * Loads what the store has.
    *
    * @param chance gives numbers that this party did not have before it last lost its store
-   * @param usesEveryKey whether what opens an exchange is sealed with each of our listed keys
    */
-  Gossip(
-      FederationState federationState,
-      Notices notices,
-      LongSupplier chance,
-      BooleanSupplier usesEveryKey) {
-    this.usesEveryKey = usesEveryKey;
+  Gossip(FederationState federationState, Notices notices, LongSupplier chance) {
+
     this.federationState = federationState;
     this.chance = chance;
     this.notices = notices;
@@ -351,8 +344,7 @@ final class Gossip {
       boolean opening =
           body instanceof Notice.Ack || (body instanceof Notice.Piece piece && piece.from() == 0);
       Keyring usual = topology.keyring();
-      for (Keyring voice :
-          opening && usesEveryKey.getAsBoolean() ? usual.voices() : List.of(usual)) {
+      for (Keyring voice : opening ? usual.voices() : List.of(usual)) {
         byte[] sealed = voice.seal(party, Notice.context(), new Notice(life, body).toBytes());
         Packet packet =
             Packet.notice(topology.number(federationState.self), topology.number(party), sealed);

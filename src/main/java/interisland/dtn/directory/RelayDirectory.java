@@ -57,8 +57,7 @@ public final class RelayDirectory {
     random = node.random();
     byte[] saved = store.get(ELAPSED);
     lead = saved == null ? 0 : Cbor.decode(saved, Long.class) - clock.elapsed();
-    federationState =
-        new FederationState(name, store, curves, node.alarms(), () -> true, this::changed);
+    federationState = new FederationState(name, store, curves, node.alarms(), this::changed);
     if (!federationState.isFounded()) {
       remember(file, keys.getFirst());
       federationState.found(file, keys);
@@ -68,7 +67,7 @@ public final class RelayDirectory {
 
   /** Each start is a new life, as the disk may be older than what we have confirmed. */
   public void start(Notices notices, Consumer<Topology> changes) {
-    Gossip gossip = new Gossip(federationState, notices, random::nextLong, () -> true);
+    Gossip gossip = new Gossip(federationState, notices, random::nextLong);
     rotation = new Rotation(federationState, gossip);
     if (federationState.store.get(ELAPSED) == null) {
       rotation.restartOverlap(elapsed());

@@ -1,7 +1,6 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.StateContext;
 import interisland.dtn.link.MulticastPacket;
 import interisland.dtn.link.MulticastSplitter;
 import interisland.dtn.link.Topology;
@@ -23,12 +22,11 @@ final class Multicast {
   /** A shorter body costs little more than a cover, and saves each last hop a second packet. */
   private static final int WORTH_ENCLOSING_BYTES = 200;
 
-  private final StateContext replica;
   private final StreamState mail;
   private final StreamTable correspondents;
 
-  Multicast(StateContext replica, StreamState mail, StreamTable correspondents) {
-    this.replica = replica;
+  Multicast(StreamState mail, StreamTable correspondents) {
+
     this.mail = mail;
     this.correspondents = correspondents;
   }

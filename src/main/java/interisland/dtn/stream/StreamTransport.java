@@ -94,7 +94,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
-    this.circulars = new Multicast(replica, mail, correspondents);
+    this.circulars = new Multicast(mail, correspondents);
   }
 
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */

@@ -150,7 +150,7 @@ final class Fetcher {
     if ((trouble == null) != (outside.trouble(zone.apex) == null)) {
       return led(new OutsideCommand.Health(zone.apex, trouble));
     }
-    long oldest = outside.asStated(zone, confirmations.earliest(replica.clock().now()));
+    long oldest = confirmations.earliest(replica.clock().now());
     long stepMs = Math.clamp(bound() / 16, 100, 60_000);
     return Math.abs(oldest - zone.zone().info().confirmedAt()) < stepMs
         ? null
@@ -250,7 +250,7 @@ final class Fetcher {
     CompletableFuture<Agenda.Next> take(Inquiry.Finding finding, int failures) {
       if (held == null) {
         // It may be refreshing. And only a time of its own can show that the name is old.
-        if (finding.stale() && (failures == 0 || !outside.areOwnTimesRead())) {
+        if (finding.stale() && (failures == 0)) {
           return fail(Inquiry.EXPIRED);
         }
         return finding.failures().isEmpty() || failures >= PATIENCE
@@ -377,8 +377,7 @@ final class Fetcher {
     private Renewal setApartIfAlone(Renewal renewal) {
       Long confirmedAt = confirmations.get(name);
       long now = replica.clock().now();
-      return outside.areOwnTimesRead()
-              && confirmedAt != null
+      return confirmedAt != null
               && now - confirmedAt > bound() / 2
               && now - succeededAt < bound() / 4
           ? renewal.apart(confirmedAt)

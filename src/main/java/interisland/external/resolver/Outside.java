@@ -146,24 +146,11 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return row == null ? 0 : Cbor.decode(row, Long.class);
   }
 
-  /** Whether this island, and all that hold its names, read a name's own time of confirmation. */
-  boolean areOwnTimesRead() {
-    return true;
-  }
-
   /** Has the names looked up by a new bound, if the zone is a resolver's. */
   public void boundChanged(Name apex) {
     if (zones.containsKey(apex)) {
       changed.run();
     }
-  }
-
-  /**
-   * The time to state for a zone whose names were confirmed at this one. An island before format 4
-   * reads no name's own time, so for it the zone must be as old as its oldest name.
-   */
-  long asStated(OutsideZone zone, long confirmedAt) {
-    return areOwnTimesRead() ? confirmedAt : zone.oldestApart(confirmedAt);
   }
 
   /** The listener hears when the ways out change, or the state is replaced. */
@@ -178,7 +165,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   @Override
   public boolean wanted(Name apex, Name name, @Nullable Turn turn) {
     OutsideZone zone = zones.get(apex);
-    if (zone == null || (LocalZones.covers(apex, name))) {
+    if (zone == null || LocalZones.covers(apex, name)) {
       return false;
     }
     Entry entry = zone.entry(name);

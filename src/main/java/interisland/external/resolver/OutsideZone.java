@@ -129,11 +129,6 @@ final class OutsideZone {
     }
   }
 
-  /** The earliest time that a name has of its own, or the limit if that is earlier. */
-  long oldestApart(long limit) {
-    return apart.earliest(limit);
-  }
-
   void configure(WayOut way) {
     replica
         .zones()

@@ -370,7 +370,7 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
-    Enrolment enrolment = new Enrolment(replica, upstream, source);
+    Enrolment enrolment = new Enrolment(upstream, source);
     List<UpstreamCommand> commands = enrolment.commands(soa, members, beganAt, rounds.isTaken());
     if (enrolment.possibleHeirs.isEmpty()) {
       return proposeInTurn(commands);

@@ -2,7 +2,6 @@ package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.UpstreamCommand.Hold;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Enrolment {
   private static final int MEMBERS_A_COMMAND = 200;
 
-  private final StateContext replica;
   private final Upstream upstream;
   private final Source catalog;
   private final List<UpstreamCommand> commands = new ArrayList<>();
@@ -27,8 +25,8 @@ final class Enrolment {
   /** The members that this version no longer lists. */
   final List<Name> leaving = new ArrayList<>();
 
-  Enrolment(StateContext replica, Upstream upstream, Source catalog) {
-    this.replica = replica;
+  Enrolment(Upstream upstream, Source catalog) {
+
     this.upstream = upstream;
     this.catalog = catalog;
   }
@@ -79,7 +77,7 @@ final class Enrolment {
       if (obstacle != null) {
         obstacles.add(obstacle);
       }
-      if (obstacle == null || (!upstream.ignored.at(member.apex()).contains(member))) {
+      if (obstacle == null || !upstream.ignored.at(member.apex()).contains(member)) {
         added.add(member);
       }
     }

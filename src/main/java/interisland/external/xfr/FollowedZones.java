@@ -128,7 +128,7 @@ final class FollowedZones {
       // A server may choose among several versions of a zone by the key.
       if (old == null
           || !old.primary().socket().equals(source.primary().socket())
-          || (!Objects.equals(old.primary().key(), source.primary().key()))
+          || !Objects.equals(old.primary().key(), source.primary().key())
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
       }

@@ -99,7 +99,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean hide = call.flag("hide");
     requireRoom();
     ZoneText received = ZoneUpload.read(call, apex);
-    Zone zone = updater.admitted(received.zone());
+    Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
     int first =
         keepSerial
@@ -159,13 +159,10 @@ public final class ZoneRoutes implements RouteGroup {
     for (int index = 0; ; index++) {
       byte[] part = parts.next();
       boolean last = !parts.hasNext();
-      int serial =
-          orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
+      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
       if (last) {
         awaitBuilding(apex);
         return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial));
-      } else if (last) {
-        return serial;
       }
     }
   }
@@ -183,7 +180,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean dryRun = call.flag("dry_run");
     boolean hidden = call.flag("hidden");
     ZoneText received = ZoneUpload.read(call, apex);
-    Zone file = updater.admitted(received.zone());
+    Zone file = received.zone();
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));

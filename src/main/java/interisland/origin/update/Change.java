@@ -58,8 +58,6 @@ final class Change {
   }
 
   private final Draft draft;
-  private final boolean strict;
-  private final boolean judgesApex;
   private final Name apex;
   private final Map<Name, Owned> owners = new LinkedHashMap<>();
   private @Nullable Map<Name, Integer> vanishing;
@@ -68,8 +66,7 @@ final class Change {
   /** The island's format settles the rules, so that all its nodes reach the same result. */
   Change(Draft draft) {
     this.draft = draft;
-    strict = true;
-    judgesApex = true;
+
     soa = draft.soa();
     apex = soa.owner();
   }
@@ -93,7 +90,7 @@ final class Change {
   void delete(Rr record) {
     List<Rr> records = at(record.owner());
     int index = Collections.binarySearch(records, record, BY_DATA);
-    if (index < 0 && strict && record.type() == Type.PTR) {
+    if (index < 0 && record.type() == Type.PTR) {
       Rr spelt = owned(record.owner()).spellings().get(record.folded().data());
       index = spelt == null ? index : Collections.binarySearch(records, spelt, BY_DATA);
     }
@@ -104,7 +101,7 @@ final class Change {
 
   void add(Rr record) {
     Owned owned = owned(record.owner());
-    if (strict && record.type() == Type.PTR) {
+    if (record.type() == Type.PTR) {
       Rr spelt = owned.spellings().put(record.folded().data(), record);
       int old = spelt == null ? -1 : Collections.binarySearch(owned.records, spelt, BY_DATA);
       if (old >= 0) {
@@ -141,9 +138,7 @@ final class Change {
         || !delta.adds().isEmpty()
         || !soa.equals(draft.soa())
         || draft.pieces() > 0) {
-      if (strict) {
-        Signatures.check(draft, soa, delta, this::standing, earlier);
-      }
+      Signatures.check(draft, soa, delta, this::standing, earlier);
       Rr next = Serials.of(soa) == serial ? Serials.with(soa, serial + 1) : soa;
       draft.apply(new Delta(next, delta.deletes(), delta.adds()));
     }
@@ -166,7 +161,7 @@ final class Change {
 
   /** The table does not count the apex's children, so from format 4 the zone's size stands in. */
   private boolean goesBySize(Name owner) {
-    return judgesApex && owner.equals(apex);
+    return owner.equals(apex);
   }
 
   /** Whether the edits make a new version whose SOA is signed. */
@@ -188,7 +183,7 @@ final class Change {
         (owner, owned) -> {
           int first = adds.size();
           Delta.compare(owned.before, settled(owned), deletes, adds);
-          if (strict && adds.size() > first) {
+          if (adds.size() > first) {
             admit(owner, owned, adds.subList(first, adds.size()), namesBelowDname);
           }
         });

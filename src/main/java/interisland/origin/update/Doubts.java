@@ -30,24 +30,15 @@ final class Doubts {
 
   /** A piece has left this DNAME with names below it. */
   void namesBelowDname(Name owner) {
-    if (!areStored()) {
-      throw Admission.namesBelowDname(owner);
-    }
     replica.store().put(Keyspace.UPDATE.key(DNAMES).raw(owner.wire()).toBytes(), new byte[0]);
   }
 
   void signedNamesEdited(Name apex, Delta edits, Function<Name, List<Rr>> after) {
-    if (areStored()) {
-      replica.store().put(SIGNATURES, Cbor.encode(signatures().and(apex, edits, after)));
-    }
+    replica.store().put(SIGNATURES, Cbor.encode(signatures().and(apex, edits, after)));
   }
 
   /** Applies the last step to a draft that has all the pieces, or refuses the transaction. */
   void settle(Draft draft, Change last) {
-    if (!areStored()) {
-      last.apply(new Signatures.Earlier(null, draft.pieces() > 0));
-      return;
-    }
     Page.walk(
         replica.store(),
         Keyspace.UPDATE.key(DNAMES).toBytes(),
@@ -61,9 +52,7 @@ final class Doubts {
   }
 
   void clear() {
-    if (areStored()) {
-      replica.store().deleteRange(SIGNATURES, Keyspace.UPDATE.key(DNAMES + 1).toBytes());
-    }
+    replica.store().deleteRange(SIGNATURES, Keyspace.UPDATE.key(DNAMES + 1).toBytes());
   }
 
   private Signatures.Earlier signatures() {
@@ -71,9 +60,5 @@ final class Doubts {
     return stored == null
         ? Signatures.Earlier.NOTHING
         : Cbor.decode(stored, Signatures.Earlier.class);
-  }
-
-  private boolean areStored() {
-    return true;
   }
 }

@@ -66,10 +66,6 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     return this;
   }
 
-  private static List<Item> folded(List<Item> items) {
-    return items.stream().map(item -> new Item(item.dclass(), item.record().folded())).toList();
-  }
-
   static DynamicUpdate read(ByteReader in) {
     return new DynamicUpdate(Name.fromWire(in.sized()), readItems(in), readItems(in));
   }

@@ -27,9 +27,6 @@ final class LargeUpload {
 
   private final StateContext replica;
 
-  /** Runs before each command, and may refuse the rest. */
-  private final Runnable check;
-
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
   /** Transactions that share no name. The last has only the SOAs. */
@@ -38,8 +35,7 @@ final class LargeUpload {
   private int retries;
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
-  LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent, Runnable check) {
-    this.check = check;
+  LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent) {
     this.replica = replica;
     Map<Boolean, List<Rr>> soas =
         whole.adds().stream()
@@ -94,12 +90,6 @@ final class LargeUpload {
   private void propose(UpdateCommand command, Consumer<List<Object>> next) {
     if (replica.log().diskNearlyFull()) {
       result.completeExceptionally(RequestQueue.diskFull());
-      return;
-    }
-    try {
-      check.run();
-    } catch (Refusal refusal) {
-      result.completeExceptionally(refusal);
       return;
     }
     var _ =

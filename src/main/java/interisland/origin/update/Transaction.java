@@ -35,17 +35,10 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
     return Pieces.bytes(deletes, adds);
   }
 
-  /**
-   * Refuses, before it is proposed, an addition that is wrong by itself. At format 1 some nodes
-   * compare PTRs byte by byte, so those lose their case.
-   */
+  /** Refuses, before it is proposed, an addition that is wrong by itself. */
   Transaction admitted() {
     adds.forEach(record -> Admission.check(zone, record));
     return this;
-  }
-
-  private static List<Rr> folded(List<Rr> records) {
-    return records.stream().map(Rr::folded).toList();
   }
 
   /** Gathers its edits, which are yet to be applied. */

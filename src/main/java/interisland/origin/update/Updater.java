@@ -66,7 +66,6 @@ public final class Updater {
       Transaction transaction;
       try {
         transaction = given.admitted();
-        checkNotMoved(given.zone());
       } catch (Refusal refusal) {
         stop = refusal;
         break;
@@ -112,14 +111,6 @@ public final class Updater {
   }
 
   /**
-   * A whole zone as the island may store it. At format 1 its PTRs lose their case as those of
-   * updates do, or no update could name them.
-   */
-  public Zone admitted(Zone zone) {
-    return zone;
-  }
-
-  /**
    * Refuses a transaction that this node could not hold while it cuts it up. Other nodes hold only
    * a piece at a time. A reader calls this as one grows.
    */
@@ -137,12 +128,7 @@ public final class Updater {
     try {
       requireRoom(
           (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
-      return new LargeUpload(
-              replica,
-              transaction,
-              recent(transaction.zone()),
-              () -> checkNotMoved(transaction.zone()))
-          ::start;
+      return new LargeUpload(replica, transaction, recent(transaction.zone()))::start;
     } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
@@ -163,7 +149,6 @@ public final class Updater {
     DynamicUpdate update;
     try {
       update = DynamicUpdate.of(message).admitted();
-      checkNotMoved(update.zone());
     } catch (Refusal refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -224,9 +209,6 @@ public final class Updater {
                     : Applied.NONE.refused(
                         new Refusal(Refusal.Reason.UNAVAILABLE, refusal(failure).getMessage())));
   }
-
-  /** Before format 3 the log would take the update, so it must not get there. */
-  private void checkNotMoved(Name apex) {}
 
   /** Null also on a node that has no view yet, where the log refuses the update. */
   private @Nullable Zone recent(Name apex) {

@@ -34,14 +34,7 @@ final class Bypass {
     }
     boolean already = feed.origin.equals(feed.state.upstream);
     return gaps.isAway(context.directory().routes(), feed.origin, hub, now, already)
-        || (isDeaf(hub, now)
-            && (already || mayLeaveEarly(feed.origin, hub) || isUnheard(feed.origin, hub, now))
-            && hasWayRound(feed.origin, hub, now, already));
-  }
-
-  /** If hub and origin are both older, nobody keeps our history during a return to the hub. */
-  private boolean mayLeaveEarly(String origin, String hub) {
-    return true;
+        || (isDeaf(hub, now) && hasWayRound(feed.origin, hub, now, already));
   }
 
   /** Holds until the hub acknowledges something. */
@@ -69,16 +62,5 @@ final class Bypass {
     long hour = HubGaps.hourOf(now);
     return routes.routeWithout(origin, self, hour, barred).isPresent()
         && routes.routeWithout(self, origin, hour, barred).isPresent();
-  }
-
-  /** The rule before format 4. */
-  private boolean isUnheard(String origin, String hub, long now) {
-    long since = context.transport().unansweredSince(hub).orElse(now);
-    Routes routes = context.directory().routes();
-    return now - since >= MOST_PATIENCE_MS
-        && context.transport().roundTrip(hub, since).stream()
-            .anyMatch(back -> now - back >= MOST_PATIENCE_MS)
-        && routes.route(origin, context.island(), since, 0, Set.of(hub)).isPresent()
-        && routes.route(context.island(), origin, since, 0, Set.of(hub)).isPresent();
   }
 }

@@ -41,8 +41,6 @@ final class Carryover {
       Zone zone = own.held(listing.id());
       if (zone != null) {
         own.carriedHeads.put(listing.id(), heads(context, own, listing.id(), zone));
-      } else if (zone != null) {
-        own.carried.put(listing.id(), zone.head().sequence());
       }
     }
   }

@@ -7,7 +7,6 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Choice;
-import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.SignedHeartbeat;
@@ -113,10 +112,6 @@ final class FeedSubscriber {
   /** Whether it has no session here, and only keeps the history that its hub has lost. */
   boolean isStandIn() {
     return state.session == 0 && state.suspended;
-  }
-
-  boolean readsFormat4(Context context) {
-    return true;
   }
 
   boolean wants(Name apex) {

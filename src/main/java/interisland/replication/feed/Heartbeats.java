@@ -207,7 +207,7 @@ final class Heartbeats {
   }
 
   private boolean goesOn(Feed feed, Listing old, Listing listing) {
-    return old.sameHistory(listing) || (old.isMendedBy(listing, feed.epoch()));
+    return old.sameHistory(listing) || old.isMendedBy(listing, feed.epoch());
   }
 
   private boolean holdsNames(Feed feed, Name apex) {

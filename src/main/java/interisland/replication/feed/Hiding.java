@@ -315,7 +315,7 @@ final class Hiding {
     }
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       FeedSubscriber.State state = subscriber.state;
-      if (state.noteSent != note.time() && !state.suspended && subscriber.readsFormat4(context)) {
+      if (state.noteSent != note.time() && !state.suspended) {
         state.noteSent = note.time();
         context.send(subscriber.island, new Control(feed.origin, state.session, note));
       }

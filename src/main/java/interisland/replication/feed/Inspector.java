@@ -364,7 +364,6 @@ final class Inspector {
           ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
                       + " Add each there from `interisland zone export %2$s`, and then remove it here")
                   .formatted(ceded.size(), ceded.first(), owner)
-              + ("")
               + warning);
     }
   }

@@ -23,17 +23,15 @@ final class Opening {
   /** The zones of which no transaction may be sent. */
   private final SortedSet<Long> unwanted = new TreeSet<>();
 
-  private final boolean namesForks;
+  private Opening(Feed feed) {
 
-  private Opening(Feed feed, boolean namesForks) {
-    this.namesForks = namesForks;
     this.feed = feed;
     state = feed.state;
   }
 
   /** The messages that open the session which has just begun on our side. */
   static List<Control.Open> of(Context context, Feed feed) {
-    Opening opening = new Opening(feed, true);
+    Opening opening = new Opening(feed);
     if (feed.state.adoptedEpoch <= feed.epoch()) {
       feed.catalog.all().stream()
           .filter(listing -> feed.declines(listing) || feed.isStopped(listing.id()))
@@ -105,7 +103,7 @@ final class Opening {
     if (state.refills.contains(id)) {
       return Control.Mode.REFILL;
     }
-    if (namesForks && state.forked.contains(id)) {
+    if (state.forked.contains(id)) {
       return Control.Mode.FORKED;
     }
     if (feed.isStopped(id)) {

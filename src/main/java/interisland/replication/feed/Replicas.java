@@ -43,8 +43,7 @@ final class Replicas {
   long serveStale(Feed feed) {
     List<Listing> held = feed.holdings.keys().stream().map(feed.catalog::require).toList();
     long bound =
-        (feed.catalog.all())
-            .stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
+        feed.catalog.all().stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
     if (feed.state.unconfirmed) {
       context.editor().setConfirmedAt(feed.origin, stale);
@@ -116,7 +115,7 @@ final class Replicas {
 
   /** Whether an origin may have a zone at this apex. */
   boolean isEntitled(Feed feed, Name apex) {
-    return feed.origin.equals(topology.get().owner(apex)) && !(apex.equals(Overrides.APEX));
+    return feed.origin.equals(topology.get().owner(apex)) && !apex.equals(Overrides.APEX);
   }
 
   void place(Feed feed, Listing listing) {

@@ -122,11 +122,11 @@ final class Reporter {
       testify(feed, upstream, new Control.Widen(Opening.patterns(feed)));
     } else {
       state.reportedAt = context.replica().time();
-      send(feed, upstream, state.session, acknowledge(feed, upstream));
+      send(feed, upstream, state.session, acknowledge(feed));
       if (handover.isDue(feed)) {
         state.unreported.addAll(feed.touched);
         while (!state.unreported.isEmpty()) {
-          send(feed, upstream, state.session, acknowledge(feed, upstream));
+          send(feed, upstream, state.session, acknowledge(feed));
         }
         handover.ask(feed, upstream);
       }
@@ -178,12 +178,12 @@ final class Reporter {
     state.unreported.clear();
     // The upstream keeps history for those who were behind us, until it is told that they have
     // left.
-    if (!feed.subscribers.isEmpty() || (state.session > 1)) {
+    if (!feed.subscribers.isEmpty() || state.session > 1) {
       state.unreported.addAll(feed.holdings.keys());
     }
   }
 
-  private Control.Acknowledge acknowledge(Feed feed, String upstream) {
+  private Control.Acknowledge acknowledge(Feed feed) {
     List<Control.Progress> zones = new ArrayList<>();
     SortedSet<Long> unreported = feed.state.unreported;
     int confirmations = 0;

@@ -220,8 +220,7 @@ final class Serving {
     if (listing.shape().whole()
         && subscriber.wants(listing.apex())
         && subscriber.cursors.get(id) == null
-        && ((!subscriber.isStandIn()
-            && feed.origin.equals(topology.get().owner(listing.apex()))))) {
+        && (!subscriber.isStandIn() && feed.origin.equals(topology.get().owner(listing.apex())))) {
       Zone zone = feed.held(id);
       long needsAfter = zone == null ? 0 : zone.head().sequence();
       subscriber.cursors.put(
@@ -294,7 +293,7 @@ final class Serving {
       FeedSubscriber subscriber, FeedCommand.Send send, int checksum) {
     int trail = subscriber.state.trail;
     boolean begun = trail != Trail.NOT_BEGUN;
-    if (send.lane() != SessionStream.QUICK || !(begun || subscriber.readsFormat4(context))) {
+    if (send.lane() != SessionStream.QUICK) {
       return null;
     }
     subscriber.state.trail = Trail.extend(trail, checksum);
@@ -346,7 +345,7 @@ final class Serving {
     if (zone == null) {
       return;
     }
-    if (served.stream().anyMatch(each -> each.state.opening && (each.state.placeless))) {
+    if (served.stream().anyMatch(each -> each.state.opening && each.state.placeless)) {
       // Its place is forgotten until its positions have come, so no history may go.
       served.forEach(subscriber -> subscriber.due.add(id));
       return;

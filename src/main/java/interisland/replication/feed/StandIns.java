@@ -38,15 +38,14 @@ final class StandIns {
   }
 
   /**
-   * The hub may have given a copy to an island that it had yet to report. So from format 4, every
-   * island that a plan has put behind it is taken to need all the history that the hub did.
+   * The hub may have given a copy to an island that it had yet to report. So every island that a
+   * plan has put behind it is taken to need all the history that the hub did.
    */
   void lost(Feed feed, FeedSubscriber hub) {
     SortedSet<String> behind = new TreeSet<>();
     if (!hub.isStandIn()) {
       behind.addAll(hub.state.formerlyBehind);
       behind.addAll(topology.get().behind(feed.origin, hub.island));
-      behind.removeIf(island -> !mayClose(island));
     }
     Set<String> told = new HashSet<>();
     for (var row : hub.cursors.rows().entrySet()) {
@@ -100,12 +99,10 @@ final class StandIns {
     return session > NOTICES;
   }
 
-  /** Sends a subscriber a new notice, if it may answer one. */
+  /** Sends a subscriber a new notice. */
   void announce(Feed feed, FeedSubscriber subscriber) {
-    if (mayClose(subscriber.island)) {
-      subscriber.state.notice = NOTICES + feed.nextNumber();
-      sendNotice(feed, subscriber);
-    }
+    subscriber.state.notice = NOTICES + feed.nextNumber();
+    sendNotice(feed, subscriber);
   }
 
   private void sendNotice(Feed feed, FeedSubscriber subscriber) {
@@ -121,12 +118,7 @@ final class StandIns {
    */
   void review(Feed feed) {
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
-      if (subscriber.state.notice != 0 && !mayClose(subscriber.island)) {
-        subscriber.state.notice = 0;
-        subscriber.state.guessed.forEach(subscriber.cursors::remove);
-        feed.touched.addAll(subscriber.state.guessed);
-        subscriber.state.guessed.clear();
-      } else if (subscriber.state.notice != 0 && subscriber.state.noticeInDoubt) {
+      if (subscriber.state.notice != 0 && subscriber.state.noticeInDoubt) {
         sendNotice(feed, subscriber);
       }
     }
@@ -141,14 +133,12 @@ final class StandIns {
     if (hub.state.epoch != feed.epoch()) {
       return;
     }
-    // The origin stands in for those that would never end their stand-in at a hub.
-    boolean onlyClosers = !feed.own && !topology.get().isIsland(hub.island);
+
     needs.forEach(
         (key, sequence) -> {
           String island = Cursor.island(key);
           if (!topology.get().isIsland(island)
-              || List.of(context.island(), hub.island).contains(island)
-              || (onlyClosers && !mayClose(island))) {
+              || List.of(context.island(), hub.island).contains(island)) {
             return;
           }
           FeedSubscriber standIn =
@@ -172,11 +162,6 @@ final class StandIns {
             standIn.state.guessed.add(id);
           }
         });
-  }
-
-  /** An island that has never written to us counts as format 1, and may be of any. */
-  private boolean mayClose(String island) {
-    return true;
   }
 
   private FeedSubscriber create(Feed feed, FeedSubscriber hub, String island) {

@@ -51,8 +51,8 @@ public record HeldNames(StateContext replica, Name under, boolean onlyAbsent) {
       Zone zone = zones.get(held.apex());
       Verdict verdict = zone == null ? null : zone.verdict(held.name());
       Verdict.Kind kind = verdict == null ? null : verdict.kind();
-      // Before format 4, a drop cannot remove the row of a zone that is whole or gone.
-      boolean listed = (zone == null || zone.whole()) ? true : kind != null;
+
+      boolean listed = zone == null || zone.whole() || kind != null;
       if (listed && (!onlyAbsent || kind == Verdict.Kind.ABSENT)) {
         names.add(new Held(held, kind, holding.usedAt()));
       }

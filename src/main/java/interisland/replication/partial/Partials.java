@@ -55,7 +55,6 @@ public final class Partials implements StateModule<PartialCommand> {
   private static final long ALARM_PAUSE_MS = 5000;
 
   private final StateContext replica;
-  private final Transport transport;
   private final Expectations expectations;
   private final ZoneLists lists;
   private final Holdings holdings;
@@ -82,7 +81,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
           @Override
           public void turningPartial(String origin, List<Name> apexes) {
-            if (apexes.size() > 1 && canConfirmKeptNames(origin)) {
+            if (apexes.size() > 1) {
               KeptNames.targets(replica.zones().snapshot(), apexes, holdings::namesIn)
                   .forEach(target -> listAsHeld(target, origin));
             }
@@ -90,9 +89,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
           @Override
           public List<Name> namesToKeep(String origin, Name apex) {
-            return canConfirmKeptNames(origin)
-                ? KeptNames.of(replica.zones().snapshot(), apex, holdings.namesIn(apex))
-                : List.of();
+            return KeptNames.of(replica.zones().snapshot(), apex, holdings.namesIn(apex));
           }
 
           @Override
@@ -130,7 +127,7 @@ public final class Partials implements StateModule<PartialCommand> {
 
   public Partials(StateContext replica, Ledger ledger, Transport transport, ZoneLists lists) {
     this.replica = replica;
-    this.transport = transport;
+
     expectations = new Expectations(replica, transport);
     this.lists = lists;
     holdings = new Holdings(replica.store());
@@ -159,11 +156,6 @@ public final class Partials implements StateModule<PartialCommand> {
             asking.zoneChanged(apex);
           }
         });
-  }
-
-  /** An older origin cannot say whether they are of its history. */
-  private boolean canConfirmKeptNames(String origin) {
-    return true;
   }
 
   private void listAsHeld(HeldName held, String origin) {
@@ -256,15 +248,6 @@ public final class Partials implements StateModule<PartialCommand> {
       lists.follow(island);
     }
     return Fetch.of(island, asking.origin(island).ask(name, turn, newWaiter));
-  }
-
-  /**
-   * Whether the name needs a resolver, and its origin seems to have format 1. So does any island
-   * that has not been heard from, and only its reply makes this sure.
-   */
-  private boolean onlyRepeatsDelegation(Zones zones, Name anchor) {
-    String island = Misses.islandOf(zones, anchor);
-    return false;
   }
 
   /** Looks a name up as every member of the island does, for a command. */
@@ -509,9 +492,7 @@ public final class Partials implements StateModule<PartialCommand> {
   private final class Broadcast implements PartialListener {
     @Override
     public void arrived(Name name, Arrival arrival) {
-      boolean inVain =
-          arrival == Arrival.REPLY && onlyRepeatsDelegation(replica.zones().snapshot(), name);
-      listeners.forEach(listener -> listener.arrived(name, inVain ? Arrival.NO_ZONE : arrival));
+      listeners.forEach(listener -> listener.arrived(name, arrival));
     }
 
     @Override

@@ -80,8 +80,6 @@ public interface Ledger {
   /**
    * Runs a command whose drafts refuse to read more than {@link #MAX_HELD_BYTES} in all. A {@link
    * Weigher} keeps commands far below that, unless names grow while they wait.
-   *
-   * @param format the island's
    */
   <T> T bounded(Supplier<T> command);
 

@@ -92,7 +92,7 @@ public final class StoredLedger implements Ledger {
       return known;
     }
     TableDraft draft = open(apex);
-    bench.replay(known != null, () -> applyStaged(apex, draft));
+    bench.replay(() -> applyStaged(apex, draft));
     return draft;
   }
 

@@ -23,7 +23,6 @@ final class Workbench {
   final Namesakes namesakes = new Namesakes();
 
   private long bytesRead;
-  private boolean countsOvertaken;
   private long readLimit = Long.MAX_VALUE;
   private final ByteWriter script = new ByteWriter();
   private final ByteWriter step = new ByteWriter();
@@ -39,7 +38,7 @@ final class Workbench {
 
   /** See {@link Ledger#bounded}. */
   <T> T bounded(Supplier<T> work) {
-    countsOvertaken = false;
+
     readLimit = heldBytes() + Ledger.MAX_HELD_BYTES;
     try {
       return work.get();
@@ -50,14 +49,12 @@ final class Workbench {
 
   /**
    * Makes a staged draft again. Only some nodes have to, so the work must not count against the
-   * command. Format 2 did count it, which its members agree on if another draft overtook this one.
+   * command.
    */
-  void replay(boolean overtaken, Runnable work) {
+  void replay(Runnable work) {
     long before = heldBytes();
     work.run();
-    if (!(overtaken && countsOvertaken)) {
-      bytesRead -= heldBytes() - before;
-    }
+    bytesRead -= heldBytes() - before;
   }
 
   /**

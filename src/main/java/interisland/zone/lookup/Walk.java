@@ -89,7 +89,7 @@ final class Walk {
       boolean overridden =
           overrides != null
               && Overrides.find(overrides, link, scratch)
-              && !(Overrides.leavesToZone(zones, link, type));
+              && !Overrides.leavesToZone(zones, link, type);
       Zone zone = overridden ? overrides : zoneFor(zones, link, type);
       if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
         ended = Status.OK;

@@ -28,9 +28,8 @@ class IslandClockTest {
     assertThat(clock.now()).isEqualTo(START + SKIP);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3,1", "4,3"})
-  void oneOfTwoClocksSetsTheIslandBackOnlyInFormat3(int format, int skips) {
+  @Test
+  void oneOfTwoClocksDoesNotSetTheIslandBack() {
     List<String> voters = List.of("a", "b", "c");
     AgreedTime time = AgreedTime.from(START);
     for (var report :
@@ -38,15 +37,15 @@ class IslandClockTest {
       var reading = new AgreedTime.Reading(report.getKey(), START, report.getValue() * SKIP, 1000);
       time = time.after(reading, voters);
     }
-    assertThat(time.offset()).isEqualTo(skips * SKIP);
+    assertThat(time.offset()).isEqualTo(3 * SKIP);
 
     time = time.after(new AgreedTime.Reading("a", START, SKIP, 1000), voters);
     assertThat(time.offset()).isEqualTo(SKIP);
   }
 
   @ParameterizedTest
-  @CsvSource({"3,b,1", "3,c,1", "4,b,4", "4,c,3"})
-  void aLeapTakesBackOnlyTheOffsetThatMayHaveStoodInForIt(int format, String node, int skips) {
+  @CsvSource({"b,4", "c,3"})
+  void aLeapTakesBackOnlyTheOffsetThatMayHaveStoodInForIt(String node, int skips) {
     List<String> voters = List.of("a", "b", "c");
     AgreedTime time = AgreedTime.from(START);
     for (String each : List.of("a", "b")) {
@@ -56,9 +55,8 @@ class IslandClockTest {
     assertThat(time.offset()).isEqualTo(skips * SKIP);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3,1", "4,0"})
-  void aLeapTakesBackAnOffsetThatHasStoodForADay(int format, int skips) {
+  @Test
+  void aLeapTakesBackAnOffsetThatHasStoodForADay() {
     List<String> voters = List.of("a", "b", "c");
     long later = START + AgreedTime.SETTLES_AFTER_MS;
     AgreedTime time = AgreedTime.from(START);
@@ -71,6 +69,6 @@ class IslandClockTest {
 
     time = time.after(new AgreedTime.Reading("c", later + SKIP, 0, 1000), voters);
     time = time.after(new AgreedTime.Reading("a", later + SKIP, 0, 1000), voters);
-    assertThat(time.offset()).isEqualTo(skips * SKIP);
+    assertThat(time.offset()).isZero();
   }
 }

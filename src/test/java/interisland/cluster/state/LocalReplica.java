@@ -88,18 +88,6 @@ public final class LocalReplica implements ReplicatedLog, Views {
     state.applied(position, VOTERS);
   }
 
-  /** Behaves as an island that an earlier version founded, until {@link #upgrade}. */
-  public void useFormat1() {
-    useFormat(1);
-  }
-
-  public void useFormat(int format) {}
-
-  /** Raises the format as one log entry, at once. */
-  public void upgrade() {
-    entry(() -> Formats.raise(state));
-  }
-
   /** Saves a checkpoint and takes it on again, as a restart does. */
   public void restart(Path emptyFolder) {
     snapshot(emptyFolder).run();

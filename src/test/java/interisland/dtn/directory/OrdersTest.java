@@ -63,32 +63,16 @@ class OrdersTest {
   }
 
   @Test
-  void format3TakesThatOrderAsItsOlderMembersDo() {
-    replica.useFormat(3);
-    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
-    add(entry(0, true, "p0", "lib"), entry(2, true, "p2"));
-    var file =
-        new Federation(List.of(entry(0, false, "p0"), entry(1, false, "p1", "lib")), List.of());
-    assertThatThrownBy(
-            () -> directory.requireWhole(new DirectoryCommand.Introduce(file, false, false)))
-        .as("a new gateway does not propose it")
-        .hasMessageContaining("authority = true");
-    order(file, false);
-    assertThat(directory.federation().party("p0").authority()).isFalse();
+  void anAnnouncementGoesUnderBothKeys() {
+
+    assertThat(noticesForAnAnnouncement()).as("the batch goes under both keys").isEqualTo(3);
   }
 
-  @Test
-  void format3SendsNoMoreThanItsOlderMembersDo() {
-    assertThat(noticesForAnAnnouncement(3)).isEqualTo(2);
-    assertThat(noticesForAnAnnouncement(4)).as("the batch goes under both keys").isEqualTo(3);
-  }
-
-  private int noticesForAnAnnouncement(int format) {
+  private int noticesForAnAnnouncement() {
     var island = new LocalReplica("p0", new ZoneTables(), new Scheduler(), () -> parties.now);
     var its = island.state.add(new Directory(island.state, CheapCurves.INSTANCE));
     List<Packet> sent = new ArrayList<>();
     its.connect(new Unheard(sent));
-    island.useFormat(format);
     its.found(parties.founded, List.of(CheapCurves.key("p0")));
     island.await(island.state.propose(new DirectoryCommand.Rotate(parties.newKey().privateText())));
     sent.clear();
@@ -263,14 +247,6 @@ class OrdersTest {
     order(new Federation(List.of(export.party("p1")), List.of(), export.versions()), true);
     assertThat(directory.federation().parties()).hasSize(4);
     assertThat(directory.federation().contacts()).isEqualTo(parties.founded.contacts());
-  }
-
-  @Test
-  void format3TakesOnlyTheKeys() {
-    replica.useFormat(3);
-    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
-    order(changed(), true);
-    assertThat(directory.federation().party("p1")).isEqualTo(Parties.entry(1));
   }
 
   @Test

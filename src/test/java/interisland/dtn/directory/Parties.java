@@ -77,8 +77,7 @@ final class Parties {
   /** Founds a party on an empty store. */
   void start(String name, Federation file, PartyKey key) {
     FederationState federationState =
-        new FederationState(
-            name, new MemoryStore(), CheapCurves.INSTANCE, new Alarms(), () -> true, () -> {});
+        new FederationState(name, new MemoryStore(), CheapCurves.INSTANCE, new Alarms(), () -> {});
     federationState.found(file, List.of(key));
     Gossip gossip =
         new Gossip(
@@ -108,8 +107,7 @@ final class Parties {
                 return silent;
               }
             },
-            random::nextLong,
-            () -> true);
+            random::nextLong);
     gossip.renew(++now);
     all.put(name, new Rotation(federationState, gossip));
   }

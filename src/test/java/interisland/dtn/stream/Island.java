@@ -8,7 +8,6 @@ import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.Command;
-import interisland.cluster.state.Formats;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.StateModule;
 import interisland.federation.trust.Keyring;
@@ -133,15 +132,6 @@ final class Island {
     gateways.add(gateways.removeFirst());
     leader = null;
     raft.schedule(ELECTION_MS, () -> leader = gateways.getFirst());
-  }
-
-  void useFormat1() {
-    gateways.forEach(gateway -> Formats.lower(gateway.state, 1));
-  }
-
-  /** Every gateway does so between the same two commands. */
-  void upgrade() {
-    gateways.forEach(gateway -> gateway.host.execute(() -> Formats.raise(gateway.state)));
   }
 
   /** Nothing commits for this long. */

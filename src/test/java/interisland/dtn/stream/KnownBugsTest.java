@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
-import interisland.cluster.state.Formats;
 import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.Link;
@@ -116,14 +115,12 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("replay-after-a-restore-by-0.3")
-  void anIslandThatWasRestoredBeforeItsUpgradeReadsNoReplay() {
-    assertThat(replaysReadAfterARestoreIn(4)).isZero();
-    assertThat(replaysReadAfterARestoreIn(3)).as("replay-after-a-restore-by-0.3").isZero();
+  void aRestoredIslandReadsNoReplay() {
+    assertThat(replaysReadAfterARestore()).isZero();
   }
 
-  /** The backup is from before the first message, and the island then enters the newest format. */
-  private static int replaysReadAfterARestoreIn(int format) {
+  /** The backup is from before the first message. */
+  private static int replaysReadAfterARestore() {
     Space space = new Space(1, 1).islands("a", "b");
     space.link("a", "b", ALWAYS, RATE, SECOND, Noise.NONE).publish();
     Island a = new Island(space, "a");
@@ -137,9 +134,7 @@ class KnownBugsTest {
     b.destroy();
 
     Island restored = new Island(space, "b", 1, 2);
-    Formats.lower(restored.gateways.getFirst().state, format);
     restored.transport().restored();
-    restored.upgrade();
     space.run(MINUTE);
     space.recorded.forEach(datagram -> space.deliver("b", datagram));
     space.run(MINUTE);

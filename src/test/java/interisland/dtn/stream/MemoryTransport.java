@@ -40,9 +40,6 @@ public final class MemoryTransport implements Transport {
     /** What becomes of each message that is sent. */
     public UnaryOperator<StreamMessage> damage = message -> message;
 
-    /** What islands have said that they read, where it is not their own format. */
-    public final Map<String, Integer> formats = new HashMap<>();
-
     /** Messages that are sent from now on lie at a relay until this time. */
     public long notBeforeNanos;
 

@@ -7,7 +7,6 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.cluster.state.Formats;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
@@ -64,17 +63,14 @@ class UselessWayTest {
   }
 
   @Test
-  void fromFormat4OnlyAnAcknowledgementEndsTheWaitForOne() {
+  void onlyAnAcknowledgementEndsTheWaitForOne() {
     link("a", "b", 10).space.publish();
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
-    a.gateways.forEach(gateway -> Formats.lower(gateway.state, 3));
     b.diskNearlyFull = true;
     a.write("b", Channel.CONTROL, 1, 100);
     space.run(MINUTE);
-    assertThat(a.transport().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
 
-    a.upgrade();
     arrives(b, a, 1, 100, MINUTE);
     space.run(HOUR);
     assertThat(a.transport().unansweredSince("b")).isEmpty();

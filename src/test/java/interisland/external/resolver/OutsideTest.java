@@ -336,20 +336,6 @@ class OutsideTest {
     assertThat(status("db.vault.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
   }
 
-  @Test
-  void thatMissAsksOnlyFromFormat3BecauseAnOlderMemberWouldNot() {
-    mars.replica.useFormat(2);
-    withholdAZoneWhoseNamesHadGone();
-    long requests = mars.partials.requestsSent();
-    String ticket = mars.ask("db.vault.earth.");
-    world.scheduler.runFor(15_000);
-    assertThat(mars.partials.requestsSent()).isEqualTo(requests);
-
-    mars.replica.upgrade();
-    world.scheduler.runFor(15_000);
-    assertThat(mars.isAnswered(ticket)).isTrue();
-  }
-
   private void withholdAZoneWhoseNamesHadGone() {
     Name vault = Name.of("vault.earth.");
     fetch(mars, "db.vault.earth.");
@@ -428,12 +414,10 @@ class OutsideTest {
   }
 
   @Test
-  void aBoundThatWasSetOutlastsTheUpgradeAndAHiddenZone() {
+  void aBoundThatWasSetOutlastsAHiddenZone() {
     earth.replica.await(earth.replica.state.propose(new OutsideCommand.Close(APEX)));
-    earth.replica.useFormat(3);
     open(100);
     earth.replica.await(earth.replica.state.propose(new OwnZoneCommand.SetBound(APEX, 400_000)));
-    earth.replica.upgrade();
     fetch(mars, "www.earth.");
     earth.hidden.add(Name.of("vault.earth."));
     earth.create("vault.earth.");
@@ -674,22 +658,6 @@ class OutsideTest {
   }
 
   @Test
-  void inFormat3ABrokenNameIsKeptAndAgesItsZoneUntilTheUpgrade() {
-    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Close(APEX)));
-    earth.replica.useFormat(3);
-    open(100);
-    fetch(earth, "www.earth.", "other.earth.");
-    broken.add("www.earth.");
-    world.scheduler.runFor(2 * BOUND_MS);
-    assertThat(List.of("www.earth.", "other.earth.")).allMatch(name -> earth.lookUp(name).stale());
-
-    earth.replica.upgrade();
-    world.scheduler.runFor(200_000);
-    assertThat(earth.lookUp("www.earth.").stale()).isTrue();
-    assertThat(earth.lookUp("other.earth.").stale()).isFalse();
-  }
-
-  @Test
   void aTypeThatFailsKeepsItsRecordsAndAgesWhileTheOthersChange() {
     fetch(mars, "www.earth.");
     broken.add("www.earth.MX");
@@ -812,17 +780,6 @@ class OutsideTest {
     world.scheduler.runFor(2 * BOUND_MS);
     assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
     assertThat(answer("www.earth.", Type.MX).stale()).isTrue();
-  }
-
-  @Test
-  void noNameGetsATimeOfItsOwnWhileAnIslandOfFormat3HoldsNames() {
-    mars.replica.useFormat(3);
-    fetch(mars, "www.earth.", "other.earth.");
-    Verdict before = mars.zone("earth").verdict(Name.of("www.earth."));
-    broken.add("www.earth.");
-    world.scheduler.runFor(2 * BOUND_MS);
-    assertThat(mars.zone("earth").verdict(Name.of("www.earth."))).isEqualTo(before);
-    assertThat(mars.lookUp("www.earth.").stale()).isTrue();
   }
 
   @Test

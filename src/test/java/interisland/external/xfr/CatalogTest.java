@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
@@ -221,9 +219,8 @@ class CatalogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 1", "4, 1", "4, 2"})
-  void membersThatCameWithAHeldRemovalDoNotReleaseIt(int format, int back, @TempDir Path folder) {
-    rig.replica.useFormat(format);
+  @ValueSource(ints = {1, 2})
+  void membersThatCameWithAHeldRemovalDoNotReleaseIt(int back, @TempDir Path folder) {
     list(2, 10);
     listWithOthers(3, 1);
     listWithOthers(4, back);
@@ -282,15 +279,6 @@ class CatalogTest {
   @Test
   void aCatalogThatWentBackIsReadWhenItsSerialReturns() {
     publish(0, VERSION, ONE);
-    publish(1, VERSION, ONE, TWO);
-    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
-  }
-
-  @Test
-  void soIsOneThatWasRestoredAtFormat3() {
-    rig.replica.useFormat(3);
-    rig.replica.entry(() -> new Endings(rig.replica.state, rig.ledger).leap(1000));
-    rig.replica.upgrade();
     publish(1, VERSION, ONE, TWO);
     assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
   }

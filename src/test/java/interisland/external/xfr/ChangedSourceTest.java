@@ -13,8 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.xbill.DNS.Type;
 
 /** An equal serial proves nothing once the primary has gone back, or is another source. */
@@ -82,18 +80,7 @@ class ChangedSourceTest {
   }
 
   @Test
-  void format3StoresNoDoubtAndTheUpgradeDoes() {
-    rig.replica.useFormat(3);
-    publish(1);
-    assertThat(rig.upstream.isDoubted(EARTH)).isFalse();
-    rig.replica.upgrade();
-    assertThat(rig.upstream.isDoubted(EARTH)).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3, 0", "4, 1"})
-  void anotherKeyHasTheZoneComparedWhole(int format, int copies) {
-    rig.replica.useFormat(format);
+  void anotherKeyHasTheZoneComparedWhole() {
     rig.dialer.requests.clear();
     Server keyed =
         new Server(
@@ -102,7 +89,7 @@ class ChangedSourceTest {
             "hmac-sha256:internal.:c2VjcmV0IG9mIHRoZSBpbnRlcm5hbCB2aWV3IQ==");
     rig.dialer.script = _ -> List.of();
     rig.order(new UpstreamCommand.Follow(new Source(EARTH, keyed, Rig.BOUND_MS, false, null)));
-    assertThat(Math.min(1, rig.dialer.count(Type.AXFR))).isEqualTo(copies);
+    assertThat(Math.min(1, rig.dialer.count(Type.AXFR))).isOne();
   }
 
   private void publish(long serial, String... records) {

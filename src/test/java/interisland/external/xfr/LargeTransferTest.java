@@ -92,7 +92,7 @@ class LargeTransferTest {
 
   @Test
   void aFirstCopyOutlastsARestartBetweenItsParts(@TempDir Path folder) throws IOException {
-    Rig source = firstCopy(100_000, 4);
+    Rig source = firstCopy(100_000);
     List<byte[]> parts = new ArrayList<>();
     CopyCodec.encode(source.earth()).forEachRemaining(parts::add);
     Rig rig = new Rig();
@@ -109,20 +109,12 @@ class LargeTransferTest {
     assertThat(rig.earth().head()).isEqualTo(source.earth().head());
   }
 
-  /** Gateways of the last release know only the one command. */
-  @Test
-  void inFormat3AFirstCopyIsOneEntry() {
-    assertThat(firstCopy(100_000, 3).replica.state.position())
-        .isEqualTo(firstCopy(1, 3).replica.state.position());
-  }
-
   private static long entriesForFirstCopy(int names) {
-    return firstCopy(names, 4).replica.state.position();
+    return firstCopy(names).replica.state.position();
   }
 
-  private static Rig firstCopy(int names, int format) {
+  private static Rig firstCopy(int names) {
     Rig rig = new Rig();
-    rig.replica.useFormat(format);
     rig.serve("earth.", 1);
     for (int i = 0; i < names; i++) {
       rig.zones.get(Rig.EARTH).add(new Rr(Name.of(i + ".earth."), Type.A, 60, new byte[4]));

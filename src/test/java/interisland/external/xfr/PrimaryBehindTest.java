@@ -4,7 +4,6 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,50 +96,9 @@ class PrimaryBehindTest {
     assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, true, false", "11, false, false", "10, true, true", "11, false, true"})
-  void soIsOneFromABackupOfFormat3(long serial, boolean withheld, boolean upgraded) {
-    rig.replica.useFormat(3);
-    withholdAsARestoreDoes();
-    rig.replica.entry(rig.upstream::restored);
-    assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();
-    if (upgraded) {
-      rig.replica.upgrade();
-      assertThat(rig.upstream.zones.isRestored(EARTH)).isTrue();
-    }
-    rig.serve("earth.", serial, "www.earth. 60 IN A 10.0.0.1");
-    rig.transfers.put(Type.IXFR, Rig.records(11, 10, 11, 11));
-    rig.notifyOf("earth.");
-    assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
-    rig.rewind("earth.");
-    assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
-  }
-
   @Test
   void aRestoredZoneIsComparedWholeThoughItWasRewoundFirst() {
     assertThat(isComparedAfter(() -> rig.rewind("earth."))).isTrue();
-  }
-
-  @Test
-  @KnownBug("rewind-skips-the-comparison")
-  void soIsOneThatWasRewoundInFormat3() {
-    rig.replica.useFormat(3);
-    assertThat(isComparedAfter(() -> rig.rewind("earth.")))
-        .as("rewind-skips-the-comparison")
-        .isTrue();
-  }
-
-  /** The command is what a leader of 0.3 proposes when the primary's SOA has the held serial. */
-  @Test
-  @KnownBug("older-leader-skips-the-comparison")
-  void soIsOneThatAnOlderLeaderConfirmedByItsSoa() {
-    rig.replica.useFormat(3);
-    var confirm =
-        new UpstreamCommand.Advance(
-            rig.upstream.source(EARTH), 10, new byte[0], rig.replica.state.clock().now());
-    assertThat(isComparedAfter(() -> rig.order(confirm)))
-        .as("older-leader-skips-the-comparison")
-        .isTrue();
   }
 
   /** The step shows a restored zone. Its primary then has other records at the same serial. */
@@ -151,7 +109,6 @@ class PrimaryBehindTest {
     step.run();
     assertThat(rig.earth().info().withheld()).isFalse();
 
-    rig.replica.upgrade();
     rig.serve("earth.", 10, "www.earth. 60 IN A 10.0.0.1");
     rig.notifyOf("earth.");
     rig.scheduler.runFor(2 * Rig.REFRESH_MS);

@@ -113,8 +113,6 @@ class RestorationTest {
         island -> {
           endings(island).requireNewerSerial(SHOP);
           assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(1 + Serials.MAX_LEAP + LEAP);
-          replica.useFormat(3);
-          assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(1 + Serials.MAX_LEAP);
         });
     open(
         restore(once, LEAP, Map.of()),

@@ -128,13 +128,6 @@ class ResentUpdateTest {
     assertThat(rows()).isEmpty();
   }
 
-  @Test
-  void formatThreeStoresNoReceipt() throws IOException {
-    rig.replica.useFormat(3);
-    assertThat(send(moveTo(1), udp())).isEqualTo(Rcode.NOERROR);
-    assertThat(rows()).isEmpty();
-  }
-
   private void unsignedUpdate() {
     rig.replica.await(
         rig.updater.update(new Update(ExchangeRig.EARTH.toDnsjava()), Updater.NO_CONNECTION));

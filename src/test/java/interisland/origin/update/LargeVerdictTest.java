@@ -44,8 +44,7 @@ class LargeVerdictTest {
         new Updater(
             replica.state.add(new UpdateSubject(replica.state, ledger, _ -> false)), replica);
 
-    Origin(int format, List<String> records) {
-      replica.useFormat(format);
+    Origin(List<String> records) {
       replica.state.keep(() -> {}, ledger::reload);
       String text = SOA.formatted(1) + "\nearth. 60 NS ns.\n" + String.join("\n", records);
       ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
@@ -100,8 +99,8 @@ class LargeVerdictTest {
     Set<String> verdicts = new TreeSet<>();
     for (int seed = 0; seed < 60; seed++) {
       Random random = new Random(seed);
-      Origin small = new Origin(4, List.of());
-      Origin large = new Origin(4, List.of());
+      Origin small = new Origin(List.of());
+      Origin large = new Origin(List.of());
       for (int turn = 0; turn < 100; turn++) {
         Transaction transaction = transaction(random, small.records(), turn);
         List<Name> owners = new ArrayList<>(OWNERS.stream().map(Name::of).toList());
@@ -160,7 +159,7 @@ class LargeVerdictTest {
             renumbered,
             List.of(signature("earth.", "SOA", 2), signatures.getFirst()),
             hosts(signature("h%d.earth.", "A", 2)).subList(1, hosts.size()));
-    Origin origin = new Origin(4, held);
+    Origin origin = new Origin(held);
     assertThat(origin.apply(edit(hosts, renumbered)).refusal())
         .hasMessageContaining("signature of earth. SOA");
     assertThat(origin.apply(edit(held, allButOne)).refusal())
@@ -171,34 +170,25 @@ class LargeVerdictTest {
             List.of(signature("earth.", "SOA", 2)),
             hosts(signature("h%d.earth.", "A", 2)));
     assertThat(origin.apply(edit(held, all)).refusal()).isNull();
-    assertThat(new Origin(3, held).apply(edit(hosts, renumbered)).refusal())
-        .as("as the gateways of 0.3 decide")
-        .isNull();
   }
 
   @Test
   void aDnameMayReplaceALargeSubtree() {
     List<String> hosts = hosts("host%d.d.earth. 60 A 10.0.0.1");
-    Origin origin = new Origin(4, hosts);
+    Origin origin = new Origin(hosts);
     assertThat(origin.apply(edit(hosts.subList(1, hosts.size()), List.of(DNAME))).refusal())
         .hasMessageContaining("names below");
     assertThat(origin.apply(edit(hosts, List.of(DNAME))).refusal()).isNull();
     assertThat(origin.apply(edit(List.of(DNAME), hosts)).refusal()).isNull();
-    assertThat(new Origin(3, hosts).apply(edit(hosts, List.of(DNAME))).refusal())
-        .as("as the gateways of 0.3 decide")
-        .hasMessageContaining("names below");
   }
 
   @Test
   void aDnameAtTheApexNeedsAnEmptyZone() {
     List<String> host = List.of("x.a.earth. 60 A 10.0.0.1");
     List<String> dname = List.of("earth. 60 DNAME new.");
-    Origin origin = new Origin(4, host);
+    Origin origin = new Origin(host);
     assertThat(origin.apply(edit(List.of(), dname)).refusal()).hasMessageContaining("names below");
     assertThat(origin.apply(edit(host, dname)).refusal()).isNull();
-    assertThat(new Origin(3, host).apply(edit(List.of(), dname)).refusal())
-        .as("as the gateways of 0.3 decide")
-        .isNull();
   }
 
   @Test
@@ -206,7 +196,7 @@ class LargeVerdictTest {
     String hashed = "%s.earth. 60 NSEC3 1 0 0 - 2t7b4g4vsa5smi47k61mv5bv1a22bojr NS";
     List<String> old = List.of("earth. 60 DNAME a.", hashed.formatted("0".repeat(32)));
     List<String> next = List.of("earth. 60 DNAME b.", hashed.formatted("1".repeat(32)));
-    Origin origin = new Origin(4, join(old, List.of("earth. 0 NSEC3PARAM 1 0 0 -")));
+    Origin origin = new Origin(join(old, List.of("earth. 0 NSEC3PARAM 1 0 0 -")));
     assertThat(origin.apply(edit(old, next)).refusal()).isNull();
     List<Name> owners = parse(join(next, old)).stream().map(Rr::owner).distinct().toList();
     assertThat(origin.applyInParts(edit(next, old), owners, () -> {}).refusal()).isNull();
@@ -215,21 +205,18 @@ class LargeVerdictTest {
   }
 
   @Test
-  void doubtsOutliveARestartAndAnUploadStartsOverAtTheUpgrade(@TempDir Path folder) {
+  void doubtsOutliveARestart(@TempDir Path folder) {
     String old = signature("earth.", "SOA", 1);
     List<String> held = List.of(old, "a.earth. 60 A 10.0.0.1", signature("a.earth.", "A", 1));
     List<String> adds =
         List.of(SOA.formatted(2), signature("earth.", "SOA", 2), "a.earth. 60 A 10.0.0.2");
     Transaction change = edit(List.of(old), adds);
     List<Name> owners = List.of(Name.of("a.earth."), EARTH);
-    Origin restarted = new Origin(4, held);
+    Origin restarted = new Origin(held);
     assertThat(
             restarted
                 .applyInParts(change, owners, () -> restarted.replica.restart(folder))
                 .refusal())
-        .hasMessageContaining("signature of a.earth. A");
-    Origin upgraded = new Origin(3, held);
-    assertThat(upgraded.applyInParts(change, owners, upgraded.replica::upgrade).refusal())
         .hasMessageContaining("signature of a.earth. A");
   }
 

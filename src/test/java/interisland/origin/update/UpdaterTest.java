@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.ByteWriter;
-import interisland.base.health.Alarms;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
-import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
-import interisland.cluster.state.IslandState;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -164,19 +161,14 @@ class UpdaterTest {
   }
 
   @Test
-  void aPointerFromAFileCanBeDeletedInAnyFormat() {
+  void aPointerFromAFileCanBeDeleted() {
     String pointer = "_ipp._tcp.earth. 1 IN PTR Lab._ipp._tcp.earth.";
     String file = "earth. 60 SOA a. b. 1 1 1 1 1\n" + SERVER + "\n" + pointer;
     ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
-    for (int format = 2; format > 0; format--) {
-      replica.useFormat(format);
-      replica.entry(
-          () -> ledger.create(updater.admitted(ZoneFiles.parse(file, "earth.")), info, 1));
-      assertThat(at("_ipp._tcp.earth."))
-          .containsExactly(format == 1 ? pointer.replace("Lab", "lab") : pointer);
-      apply(edit(List.of(pointer), List.of()));
-      assertThat(at("_ipp._tcp.earth.")).isEmpty();
-    }
+    replica.entry(() -> ledger.create(ZoneFiles.parse(file, "earth."), info, 1));
+    assertThat(at("_ipp._tcp.earth.")).containsExactly(pointer);
+    apply(edit(List.of(pointer), List.of()));
+    assertThat(at("_ipp._tcp.earth.")).isEmpty();
   }
 
   @Test
@@ -249,43 +241,14 @@ class UpdaterTest {
   }
 
   @Test
-  void aZoneThatHasMovedTakesNoUpdateInAnyFormat() {
+  void aZoneThatHasMovedTakesNoUpdate() {
     replica.entry(() -> tables.setClaims(List.of(new Claim(EARTH, "luna", false))));
-    for (int format = 4; format > 0; format--) {
-      replica.useFormat(format);
-      for (Transaction transaction : List.of(add(SECOND), large("a"))) {
-        assertThat(apply(transaction).refusal()).hasMessageContaining("moved to the island luna");
-      }
-      assertThatThrownBy(() -> send(update -> update.add(record(SECOND))))
-          .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
+    for (Transaction transaction : List.of(add(SECOND), large("a"))) {
+      assertThat(apply(transaction).refusal()).hasMessageContaining("moved to the island luna");
     }
+    assertThatThrownBy(() -> send(update -> update.add(record(SECOND))))
+        .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
     assertThat(Serials.of(zone().soa())).isOne();
-  }
-
-  @Test
-  void norALargeOneThatWasUnderWayInFormat2() {
-    replica.useFormat(2);
-    CompletableFuture<Applied> underWay = updater.apply(List.of(large("a")));
-    replica.entry(() -> tables.setClaims(List.of(new Claim(EARTH, "luna", false))));
-    assertThat(replica.await(underWay).refusal()).hasMessageContaining("moved to the island luna");
-    assertThat(Serials.of(zone().soa())).isOne();
-  }
-
-  @Test
-  void nothingIsProposedBeforeTheIslandsFormatIsKnown() {
-    var node =
-        new IslandState.Surroundings(replica.state.loop(), Runnable::run, () -> 5, new Alarms());
-    var starting =
-        new IslandState("earth", new MemoryStore(), new ZoneTables(), replica, node, _ -> {});
-    Updater early =
-        new Updater(starting.add(new UpdateSubject(starting, ledger, _ -> false)), replica);
-    Update update = new Update(EARTH.toDnsjava());
-    update.add(record(SECOND));
-
-    assertThatThrownBy(() -> replica.await(early.update(update, Updater.NO_CONNECTION)))
-        .satisfies(refusedAs(Refusal.Reason.UNAVAILABLE));
-    assertThat(replica.await(early.apply(List.of(add(SECOND)))).count()).isZero();
-    assertThat(at("www.earth.")).containsExactly(WWW);
   }
 
   @Test

@@ -2,13 +2,13 @@ package interisland.origin.zones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
+import interisland.origin.serial.RestoredSerials;
 import interisland.origin.zones.OwnZoneCommand.Filed;
 import interisland.origin.zones.OwnZoneCommand.Filing;
 import interisland.zone.Zone;
@@ -24,7 +24,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FiledVersionsTest {
   private final ZoneTables tables = new ZoneTables();
@@ -35,17 +34,9 @@ class FiledVersionsTest {
       new OwnZones(replica.state, ledger, () -> nobody, _ -> {}, _ -> false);
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aZoneThatWasRestoredBeforeFormat4IsInNoFile(boolean restored) {
-    Zone zone = upgraded(restored);
-    assertThat(own.filed().loaded(zone).isEmpty()).isEqualTo(restored);
-    assertThat(own.filed().isInAFile(zone)).isEqualTo(!restored);
-  }
-
-  @ParameterizedTest
   @EnumSource(names = {"LOADED", "MATCHED"})
   void afterARestoreOnlyAForcedLoadCountsAsTheLast(Filing how) {
-    Zone zone = upgraded(true);
+    Zone zone = held(true);
 
     note(zone, how, false);
     assertThat(own.filed().loaded(zone)).isEmpty();
@@ -58,21 +49,13 @@ class FiledVersionsTest {
   }
 
   @Test
-  void aFirstLoadAfterAnUpgradeKeepsEarlierUpdatesGuarded() {
-    assertThat(guardedAfterAnUpdateAndALoad(upgraded(true), false)).isZero();
-  }
-
-  @Test
-  @KnownBug("forced-first-load-after-upgrade")
-  void soDoesAForcedOne() {
-    assertThat(guardedAfterAnUpdateAndALoad(upgraded(true), true))
-        .as("forced-first-load-after-upgrade")
-        .isZero();
+  void aFirstLoadAfterARestoreKeepsEarlierUpdatesGuarded() {
+    assertThat(guardedAfterAnUpdateAndALoad(held(true), false)).isZero();
   }
 
   @Test
   void soDoesAForcedOneInANewEpoch() {
-    Zone old = upgraded(false);
+    Zone old = held(false);
     replica.entry(() -> ledger.create(old, old.info(), LocalReplica.EPOCH + 1));
     assertThat(guardedAfterAnUpdateAndALoad(old, true)).isZero();
   }
@@ -96,18 +79,18 @@ class FiledVersionsTest {
     replica.entry(() -> own.filed().note(zone, filed));
   }
 
-  private Zone upgraded(boolean restored) {
+  private Zone held(boolean restored) {
     replica.state.add(own);
-    replica.useFormat(3);
     Zone built =
         ZoneFiles.parse("earth. 60 SOA ns. ops. 1 60 60 60 60\nearth. 60 NS ns.\n", "zone");
     ZoneInfo info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
     replica.entry(() -> ledger.create(built, info, LocalReplica.EPOCH));
     if (restored) {
-      replica.entry(() -> new Endings(replica.state, ledger).leap(100_000_000));
+      replica.entry(
+          () ->
+              RestoredSerials.note(
+                  replica.state, built.apex(), new RestoredSerials.Reached(1, null), 1));
     }
-
-    replica.upgrade();
 
     return Objects.requireNonNull(tables.snapshot().get(built.apex()));
   }

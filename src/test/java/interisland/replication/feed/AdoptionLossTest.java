@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.replication.feed.Archipelago.Island;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Earth is restored from a backup that it made while Luna was cut off. */
 class AdoptionLossTest {
@@ -14,9 +14,9 @@ class AdoptionLossTest {
   private Island luna;
 
   @ParameterizedTest
-  @CsvSource({"4, 1", "4, 3", "4, 5", "3, 1", "3, 3", "3, 5"})
-  void aBackupOfAnotherHistoryVouchesForNothing(int format, int transactionsInTheBackup) {
-    start(format);
+  @ValueSource(ints = {1, 3, 5})
+  void aBackupOfAnotherHistoryVouchesForNothing(int transactionsInTheBackup) {
+    start();
     luna.edit("earth", 3, 1, 1);
     earth.edit("earth", transactionsInTheBackup, 1, 1);
 
@@ -31,15 +31,15 @@ class AdoptionLossTest {
 
   @Test
   void aReplicaThatIsBehindTheBackupLosesNothing() {
-    start(4);
+    start();
     earth.edit("earth", 5, 1, 1);
 
     assertThat(restore().intact()).isOne();
   }
 
-  private void start(int format) {
-    earth = sea.found("earth", format);
-    luna = sea.found("luna", format, "earth.");
+  private void start() {
+    earth = sea.found("earth");
+    luna = sea.found("luna", "earth.");
     sea.awaitEqual("earth", earth, luna);
     earth.edit("earth", 2, 1, 1);
     sea.awaitEqual("earth", earth, luna);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
 import interisland.base.time.Scheduler;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Delta;
@@ -92,15 +91,8 @@ final class Archipelago {
     return START + skippedMs + scheduler.millis();
   }
 
-  /** Founds an island, or founds it again from nothing, with a zone of its name. */
   Island found(String name, String... patterns) {
-    return found(name, ReplicatedMachine.NEWEST_FORMAT, patterns);
-  }
-
-  Island found(String name, int format, String... patterns) {
     Island island = new Island(name);
-    island.replica.useFormat(format);
-    network.formats.put(name, format);
     island.replica.entry(
         () -> {
           island.create(name, 3, 1);
@@ -322,10 +314,6 @@ final class Archipelago {
 
     void edit(String apex) {
       edit(apex, 1, 1, 4);
-    }
-
-    void upgrade() {
-      replica.upgrade();
     }
 
     /** Saves a checkpoint and loads it, losing whatever is only in memory. */

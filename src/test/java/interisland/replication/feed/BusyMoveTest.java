@@ -17,8 +17,6 @@ import interisland.zone.journal.Draft;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Mars hears that farm.earth. has moved while a change to the names that it holds is crossing. */
@@ -34,9 +32,7 @@ class BusyMoveTest {
   private final Partials partials = mars.addPartials();
   private int changes;
 
-  private void loseTheZoneInTheMidstOfAChange(int format, String taker) {
-    mars.replica.useFormat(format);
-    sea.network.formats.put("mars", format);
+  private void loseTheZoneInTheMidstOfAChange(String taker) {
     earth.addPartials();
     luna.addPartials();
     earth.add(FARM, HELD.size());
@@ -69,13 +65,11 @@ class BusyMoveTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void bulkRepliesForOtherZonesGoOn(int format) {
+  @Test
+  void bulkRepliesForOtherZonesGoOn() {
     sea.network.bulkDelayMs = 20_000;
-    loseTheZoneInTheMidstOfAChange(format, "luna");
-    assertThat(PartialRows.outlived(mars.replica.state).isEmpty()).isEqualTo(format > 3);
-    mars.upgrade();
+    loseTheZoneInTheMidstOfAChange("luna");
+    assertThat(PartialRows.outlived(mars.replica.state)).isEmpty();
 
     Name other = Name.of("host1.earth");
     mars.replica.entry(() -> partials.want(other, Type.A, false, Turn.ORDERED));
@@ -85,17 +79,15 @@ class BusyMoveTest {
     assertThat(PartialRows.outlived(mars.replica.state)).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aZoneThatComesBackShowsNothingFromBefore(int format) {
-    loseTheZoneInTheMidstOfAChange(format, "luna");
+  @Test
+  void aZoneThatComesBackShowsNothingFromBefore() {
+    loseTheZoneInTheMidstOfAChange("luna");
     change(HELD.subList(0, 990));
     sea.run(10_000);
     sea.network.open = (from, _) -> from.equals("earth");
     hear(sea.federation);
     change(HELD.subList(999, 1000));
     sea.run(5000);
-    mars.upgrade();
 
     for (Name name : mars.zone(FARM).names()) {
       assertThat(mars.zone(FARM).verdict(name)).isEqualTo(earth.zone(FARM).verdict(name));
@@ -164,7 +156,7 @@ class BusyMoveTest {
 
   @Test
   void theNamesOfAZoneThatHasMovedHereNoLongerCount() {
-    loseTheZoneInTheMidstOfAChange(4, "mars");
+    loseTheZoneInTheMidstOfAChange("mars");
     mars.add(FARM, 3);
 
     assertThat(partials.names()).isZero();

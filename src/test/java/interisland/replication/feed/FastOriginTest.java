@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
@@ -18,8 +17,8 @@ class FastOriginTest {
 
   private final Archipelago sea = new Archipelago("earth-mars");
 
-  private Island earth(int format) {
-    Island earth = sea.found("earth", format);
+  private Island earth() {
+    Island earth = sea.found("earth");
     var _ = earth.addPartials();
     earth.clockErrorMs = 3_600_000;
     long confirmedAt = sea.now() + earth.clockErrorMs - SILENT_MS;
@@ -35,25 +34,25 @@ class FastOriginTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFollowedZoneIsAsOldAsAtItsOrigin(boolean whole) {
-    earth(4);
+    earth();
     assertThat(ageAtANewReplica(whole)).isBetween(SILENT_MS, SILENT_MS + 90_000);
   }
 
   @Test
   void aMissDoesNotFreshenItOnceTheClockIsSetRight() {
-    earth(4).clockErrorMs = 0;
+    earth().clockErrorMs = 0;
     assertThat(ageAtANewReplica(false)).isGreaterThan(SILENT_MS);
   }
 
   @Test
   void norDoesACopyBeforeThePrimaryIsNextChecked() {
-    earth(4).clockErrorMs = 0;
+    earth().clockErrorMs = 0;
     assertThat(ageAtANewReplica(true)).isGreaterThan(SILENT_MS);
   }
 
   @Test
   void aCopyThatIsHeldStaysStaleUntilThePrimaryConfirmsIt() {
-    Island earth = earth(4);
+    Island earth = earth();
     var _ = ageAtANewReplica(true);
     Island mars = sea.islands.get("mars");
     earth.clockErrorMs = 0;
@@ -70,15 +69,6 @@ class FastOriginTest {
         });
     sea.run(70_000);
     assertThat(mars.ageMs("shop.earth.")).isLessThan(90_000);
-  }
-
-  @Test
-  @KnownBug("corrected-clock-of-older-origin")
-  void norDoesAMissAtAnOriginInFormat3() {
-    earth(3).clockErrorMs = 0;
-    assertThat(ageAtANewReplica(false))
-        .as("corrected-clock-of-older-origin")
-        .isGreaterThan(SILENT_MS);
   }
 
   private long ageAtANewReplica(boolean whole) {

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.federation.Federation;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin keeps an island's history while that island changes its upstream, or loses it. */
@@ -52,19 +50,13 @@ class HandoverTest {
 
   @Test
   void aHubThatHasGivenUpAZoneDoesNotMakeAReturningIslandSkip() {
-    assertThat(copiedAfterAReturnToTheHub(4)).isEmpty();
+    assertThat(copiedAfterAReturnToTheHub()).isEmpty();
   }
 
-  @Test
-  @KnownBug("return-to-an-older-hub")
-  void aReturningIslandSkipsNothingThoughHubAndOriginAreOfFormat3() {
-    assertThat(copiedAfterAReturnToTheHub(3)).as("return-to-an-older-hub").isEmpty();
-  }
-
-  private static List<Name> copiedAfterAReturnToTheHub(int format) {
+  private static List<Name> copiedAfterAReturnToTheHub() {
     Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
-    Island earth = sea.found("earth", format);
-    Island hub = sea.found("hub", format);
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
     Island ceres = sea.found("ceres", "earth.");
     sea.awaitEqual("earth", earth, hub, ceres);
     sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
@@ -166,18 +158,17 @@ class HandoverTest {
     assertThat(earth.feeds.status().subscribers().getFirst().backlogBytes()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, false", "3, true", "4, false"})
-  void anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory(int format, boolean upgrades) {
+  @Test
+  void anOpeningThatIsCutShortHoldsUpNobodyAndKeepsItsHistory() {
     Archipelago sea = new Archipelago("earth-luna", "earth-ceres");
-    Island earth = sea.found("earth", format);
+    Island earth = sea.found("earth");
     earth.replica.entry(
         () ->
             IntStream.range(0, Control.MAX_POSITIONS)
                 .forEach(i -> earth.create("z" + i + ".earth", 0, 1)));
     earth.add("last.earth", 3);
-    Island luna = sea.found("luna", format, "last.earth.");
-    Island ceres = sea.found("ceres", format, "*.earth.");
+    Island luna = sea.found("luna", "last.earth.");
+    Island ceres = sea.found("ceres", "*.earth.");
     sea.awaitEqual("last.earth", earth, luna, ceres);
     sea.run(60_000);
     List<StreamMessage> held = new ArrayList<>();
@@ -190,9 +181,6 @@ class HandoverTest {
     ceres.order(new FeedCommand.Refill(Name.of("z1.earth")));
     sea.run(5000);
     assertThat(held).isNotEmpty();
-    if (upgrades) {
-      earth.upgrade();
-    }
 
     IntStream.range(0, 300).forEach(i -> earth.edit("z" + i + ".earth"));
     earth.edit("last.earth", 50, 100, 250);
@@ -232,62 +220,6 @@ class HandoverTest {
     sea.skippedMs += 3_600_000;
     sea.run(200_000);
     assertThat(subscribers(earth)).containsExactly("hub");
-  }
-
-  @Test
-  void nothingIsKeptForABystanderThatTurnsOutToBeOfFormat3() {
-    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
-    Island earth = sea.found("earth");
-    sea.found("ceres", 3);
-    sea.awaitEqual("earth", earth, sea.found("hub", "earth."));
-    sea.network.formats.put("ceres", 1);
-    sea.found("hub", "earth.");
-    sea.run(70_000);
-    assertThat(subscribers(earth)).contains("ceres");
-
-    sea.network.formats.put("ceres", 3);
-    sea.run(70_000);
-    assertThat(subscribers(earth)).containsExactly("hub");
-  }
-
-  @Test
-  void nothingIsKeptForABystanderThatIgnoredItsNoticeAndWasThenUpgraded() {
-    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
-    Island earth = sea.found("earth");
-    Island ceres = sea.found("ceres", 3);
-    sea.awaitEqual("earth", earth, sea.found("hub", "earth."));
-    sea.network.formats.put("ceres", 1);
-    sea.found("hub", "earth.");
-    sea.run(70_000);
-    assertThat(subscribers(earth)).contains("ceres");
-
-    ceres.upgrade();
-    sea.run(130_000);
-    assertThat(subscribers(earth)).containsExactly("hub");
-  }
-
-  @Test
-  void anOriginOfFormat3IsNotToldOfAFarHubsCopy() {
-    Archipelago sea = new Archipelago("earth-near", "near-far", "far-ceres");
-    Island earth = sea.found("earth", 3);
-    sea.found("near");
-    sea.found("far");
-    Island ceres = sea.found("ceres", "earth.");
-    sea.awaitEqual("earth", earth, ceres);
-    earth.edit("earth");
-    sea.run(70_000);
-
-    assertThat(sea.network.sent)
-        .filteredOn(sent -> sent.to().equals("earth") && sent.from().equals("near"))
-        .last()
-        .satisfies(
-            sent ->
-                assertThat(
-                        ((Control.Acknowledge) Control.decode(sent.bytes()).body())
-                            .zones()
-                            .getFirst()
-                            .confirmed())
-                    .containsOnlyKeys("near", "far", "ceres"));
   }
 
   /** Commits more than is kept for IXFR, which is little for each of many zones. */

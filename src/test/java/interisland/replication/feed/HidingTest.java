@@ -172,27 +172,9 @@ class HidingTest {
   }
 
   @Test
-  void noNoteIsMadeOrSentBeforeFormat4() {
-    Island old = sea.found("earth", 3);
-    Island mars = sea.found("mars", 3, "earth.");
-    old.order(new FeedCommand.Hide(MEDICAL));
-    sea.awaitEqual("earth", old, mars);
-    assertThat(old.feeds.hidingNote()).isEmpty();
-
-    old.upgrade();
-    sea.run(5000);
-    assertThat(notesSent()).isZero();
-
-    mars.upgrade();
-    sea.run(70_000);
-    assertThat(notesSent()).isOne();
-  }
-
-  @Test
   void aSeededSubscriberIsSentTheNoteBeforeItHasEverWritten() {
     Island seeded = sea.new Island("earth");
     seeded.replica.entry(() -> seeded.feeds.seed(Map.of("mars", MEDICAL), List.of()));
-    sea.network.formats.put("mars", 1);
 
     seeded.order(new FeedCommand.Hide(MEDICAL));
 
@@ -230,21 +212,6 @@ class HidingTest {
                     .encode()));
     sea.run(5000);
     assertThat(earth.feeds.status().hidden()).isEmpty();
-  }
-
-  @Test
-  void anIslandOfFormat3IsNotToldOfAHiddenZone() {
-    Island mars = sea.found("mars", 3);
-    earth.order(new FeedCommand.Hide(MEDICAL));
-    earth.add("medical.earth", 3);
-    sea.replan(sea.giving("medical.earth", "mars"));
-    sea.run(5000);
-    assertThat(mars.alarms()).isEmpty();
-    assertThat(sea.network.sent)
-        .noneMatch(
-            sent ->
-                sent.channel() == Transport.Channel.CONTROL
-                    && Control.decode(sent.bytes()).body() instanceof Control.Hidden);
   }
 
   @Test

@@ -40,7 +40,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -82,14 +81,13 @@ class MoveTest {
         .flatMap(step -> orders(Stream.concat(done.stream(), Stream.of(step)).toList()));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere(int format) {
+  @Test
+  void everyOrderOfTheStepsEndsWithLunasZoneEverywhere() {
     for (String[] links : List.of(THROUGH_EARTH, THROUGH_HUB)) {
       orders(List.of())
           .forEach(
               order ->
-                  assertThatCode(() -> new Move(links, format, format).take(order).finish())
+                  assertThatCode(() -> new Move(links).take(order).finish())
                       .as("%s over %s", order, List.of(links))
                       .doesNotThrowAnyException());
     }
@@ -97,7 +95,7 @@ class MoveTest {
 
   @Test
   void theOldOriginServesItsZoneUnchangedAndSaysSoUntilItIsRemoved() {
-    Move move = new Move(THROUGH_EARTH, 3, 3);
+    Move move = new Move(THROUGH_EARTH);
     move.take(
         List.of(
             Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
@@ -114,7 +112,7 @@ class MoveTest {
   /** A gateway that has started again works out the same from the zones alone. */
   @Test
   void aRemovedZoneIsNotCededThoughItsHeirsReplicaCameInTheSameEntry() {
-    Move move = new Move(THROUGH_EARTH, 4, 4);
+    Move move = new Move(THROUGH_EARTH);
     move.take(
         List.of(
             Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
@@ -139,7 +137,7 @@ class MoveTest {
   /** Mars may have shown Luna's zone, in the time that it has forgotten. */
   @Test
   void aRestoredReplicaDoesNotShowAZoneThatItsOriginKnowsToHaveMoved() {
-    Move move = new Move(THROUGH_HUB, 4, 4);
+    Move move = new Move(THROUGH_HUB);
     move.take(List.of(Step.EARTH_HEARS));
     move.mars.restore();
     move.sea.run(200_000);
@@ -192,9 +190,9 @@ class MoveTest {
 
   /** The hub never had a name of the zone, just like an island whose backup had none. */
   @ParameterizedTest
-  @CsvSource({"false,4", "true,4", "false,3", "true,3"})
-  void aFirstRequestForAZoneThatHasMovedWaitsForItsRightOrigin(boolean calledOff, int format) {
-    Move move = new Move(THROUGH_HUB, 4, format);
+  @ValueSource(booleans = {false, true})
+  void aFirstRequestForAZoneThatHasMovedWaitsForItsRightOrigin(boolean calledOff) {
+    Move move = new Move(THROUGH_HUB);
     Island late = move.hub;
     move.mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(ALL)));
     move.luna.order(new FeedCommand.Unsubscribe(Archipelago.patterns(ALL)));
@@ -224,7 +222,7 @@ class MoveTest {
   }
 
   private static Move restoreVestaInAMove() {
-    Move move = new Move(THROUGH_HUB, 4, 4);
+    Move move = new Move(THROUGH_HUB);
     move.take(List.of(Step.EARTH_HEARS));
     move.vesta.restore();
     move.vesta.transport.startOver();
@@ -237,16 +235,8 @@ class MoveTest {
 
   @Test
   @KnownBug("restored-before-an-untold-move")
-  void norDoesOneWhoseOldOriginIsInFormat3() {
-    Move move = new Move(THROUGH_HUB, 3, 4);
-    move.take(List.of(Step.EARTH_HEARS));
-    requireNoOldCopyAfterRestore(move);
-  }
-
-  @Test
-  @KnownBug("restored-before-an-untold-move")
   void norDoesOneWhoseOldOriginHasNotHeard() {
-    Move move = new Move(THROUGH_HUB, 4, 4);
+    Move move = new Move(THROUGH_HUB);
     move.take(List.of(Step.LUNA_HEARS, Step.LUNA_ADDS));
     requireNoOldCopyAfterRestore(move);
   }
@@ -262,7 +252,7 @@ class MoveTest {
   /** A node that restarted between the two entries would otherwise differ from the others. */
   @Test
   void aSuffixThatComesBackLeavesNoWorkForTheNextLogEntry() {
-    Move move = new Move(THROUGH_HUB, 4, 4);
+    Move move = new Move(THROUGH_HUB);
     move.take(List.of(Step.values())).finish();
     Island earth = move.earth;
     Supplier<byte[]> ownFeed =
@@ -325,7 +315,7 @@ class MoveTest {
 
   @Test
   void aFastClockAtTheNewOriginDoesNotEndTheWait() {
-    Move move = new Move(THROUGH_HUB, 4, 4);
+    Move move = new Move(THROUGH_HUB);
     move.luna.clockErrorMs = 3_600_000;
     move.take(List.of(Step.EARTH_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.EARTH_REMOVES));
     move.sea.run(130_000);
@@ -362,7 +352,7 @@ class MoveTest {
 
   @Test
   void aMarkKeepsItsZonesBound() {
-    Move move = new Move(THROUGH_HUB, 4, 3);
+    Move move = new Move(THROUGH_HUB);
     move.take(List.of(Step.EARTH_HEARS, Step.OUTPOSTS_HEAR, Step.HUB_HEARS, Step.EARTH_REMOVES));
     move.mars.restart();
     Catalog list = new Catalog(move.mars.replica.state.store(), "earth");
@@ -373,7 +363,7 @@ class MoveTest {
 
   @Test
   void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
-    Move move = new Move(THROUGH_HUB, 3, 3);
+    Move move = new Move(THROUGH_HUB);
     move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
 
     for (Island island : List.of(move.mars, move.vesta, move.hub, move.luna, move.earth)) {
@@ -383,40 +373,6 @@ class MoveTest {
 
     assertThat(move.update(move.earth, FARM)).isNull();
     move.settleOn(move.earth, move.luna);
-  }
-
-  @Test
-  void anOriginInFormat2ThatGoesOnUpdatingItHoldsUpNoOtherZone() {
-    Move move = new Move(THROUGH_HUB, 2, 3);
-    move.take(
-        List.of(
-            Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
-    move.earth.add("new.earth.", 3);
-    move.goOn();
-
-    assertThat(move.update(move.earth, FARM)).isNull();
-    assertThat(move.mars.shows("new.earth.", move.earth.zone("new.earth.").head())).isTrue();
-    assertThat(move.earth.alarms()).noneMatch(alarm -> alarm.startsWith("rolled-back"));
-
-    move.take(List.of(Step.EARTH_REMOVES));
-    assertThat(move.earth.zone(FARM)).as("format 2 has passed it over").isNull();
-    move.earth.upgrade();
-    move.sea.run(40_000); // its session had been rejected, and waits to be opened again
-    move.finish();
-  }
-
-  @Test
-  void subscribersInFormat2AreNotSentAZoneThatHasMovedAway() {
-    new Move(THROUGH_HUB, 3, 2)
-        .take(
-            List.of(
-                Step.EARTH_HEARS,
-                Step.LUNA_HEARS,
-                Step.HUB_HEARS,
-                Step.OUTPOSTS_HEAR,
-                Step.LUNA_ADDS,
-                Step.EARTH_REMOVES))
-        .finish();
   }
 
   private static final class Move {
@@ -438,13 +394,13 @@ class MoveTest {
      */
     private boolean removedUnheard;
 
-    Move(String[] links, int earthsFormat, int othersFormat) {
+    Move(String[] links) {
       sea = new Archipelago(links);
-      earth = sea.found("earth", earthsFormat, ALL);
-      luna = sea.found("luna", othersFormat, ALL);
-      hub = sea.found("hub", othersFormat);
-      mars = sea.found("mars", othersFormat, ALL);
-      vesta = sea.found("vesta", othersFormat);
+      earth = sea.found("earth", ALL);
+      luna = sea.found("luna", ALL);
+      hub = sea.found("hub");
+      mars = sea.found("mars", ALL);
+      vesta = sea.found("vesta");
       for (Island origin : List.of(earth, luna)) {
         IslandState state = origin.replica.state;
         origin.addPartials();
@@ -552,7 +508,7 @@ class MoveTest {
       assertThat(tickets.open()).isZero();
       sea.run(1000);
       for (Island island : sea.islands.values()) {
-        assertThat(island.alarms()).allMatch(alarm -> false);
+        assertThat(island.alarms()).isEmpty();
       }
     }
   }

@@ -108,14 +108,13 @@ class RollbackTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aHubGivesANewSubscriberNoCopyOfAForkedZone(int format) {
+  @Test
+  void aHubGivesANewSubscriberNoCopyOfAForkedZone() {
     Archipelago sea = new Archipelago("earth-hub", "hub-vesta", "hub-ceres");
-    Island earth = sea.found("earth", format);
-    Island hub = sea.found("hub", format, "earth.");
-    Island vesta = sea.found("vesta", format, "earth.");
-    Island ceres = sea.found("ceres", format);
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub", "earth.");
+    Island vesta = sea.found("vesta", "earth.");
+    Island ceres = sea.found("ceres");
     earth.edit("earth", 3, 1, 1);
     sea.awaitEqual("earth", earth, hub, vesta);
     Island back = sea.rollBack("earth");

@@ -20,15 +20,6 @@ class SilentWitnessTest {
   }
 
   @Test
-  @KnownBug("older-witness-behind-a-hub")
-  void soDoesOneOfFormat3() {
-    sea.found("hub");
-    sea.awaitEqual("earth", earth, sea.found("ceres", 3, "earth."));
-    restoreBehindTheHub();
-    requireEnd("older-witness-behind-a-hub");
-  }
-
-  @Test
   @KnownBug("witness-without-the-feed")
   void soDoesOneThatHasLostTheFeed() {
     sea.found("hub");

@@ -32,9 +32,9 @@ class StoppedZoneTest {
   private Island mars;
   private Head before;
 
-  private void fill(int earthsFormat, int hubsFormat) {
-    earth = sea.found("earth", earthsFormat);
-    hub = sea.found("hub", hubsFormat);
+  private void fill() {
+    earth = sea.found("earth");
+    hub = sea.found("hub");
     mars = sea.found("mars", "earth.", "*.earth.");
     earth.add(BAD, 3);
     earth.edit(BAD);
@@ -114,7 +114,7 @@ class StoppedZoneTest {
 
   @Test
   void aTransactionThatNeverAppliesStopsItsZoneAloneUntilARefillIsOrdered() {
-    fill(3, 3);
+    fill();
     stopAt(mars);
 
     mars.order(new FeedCommand.Refill(APEX));
@@ -126,7 +126,7 @@ class StoppedZoneTest {
 
   @Test
   void aRetryGoesOnFromTheSameSerialHoweverLongTheZoneStood() {
-    fill(3, 3);
+    fill();
     List<Name> copies = copiesAt(mars);
     assertThatThrownBy(() -> hub.order(new FeedCommand.Retry(APEX)))
         .hasMessageContaining("has not stopped");
@@ -142,33 +142,6 @@ class StoppedZoneTest {
 
     sea.awaitEqual(BAD, earth, hub, mars);
     assertThat(copies).isEmpty();
-  }
-
-  @Test
-  void anOriginInFormat2GoesOnWithItsOtherZonesToo() {
-    fill(2, 3);
-    spoilFor("hub");
-    earth.edit(BAD);
-    sea.run(200_000);
-    earth.edit("earth.");
-    earth.add("new.earth.", 3);
-
-    sea.awaitEqual("earth.", earth, mars);
-    sea.awaitEqual("new.earth.", earth, mars);
-    assertThat(hub.shows(BAD, before)).isTrue();
-    assertThat(hub.alarms()).singleElement().asString().startsWith("zone-stopped");
-    assertThat(earth.alarms()).isEmpty();
-    hub.order(new FeedCommand.Refill(APEX));
-    sea.awaitEqual(BAD, earth, hub);
-  }
-
-  @Test
-  void anIslandThatIsStillInFormat2RefillsAsItsOlderMembersDo() {
-    fill(3, 2);
-    spoilFor("hub");
-    earth.edit(BAD);
-
-    sea.awaitEqual(BAD, earth, hub);
   }
 
   @Test
@@ -228,7 +201,7 @@ class StoppedZoneTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theHistoryThatALostHubKeptIsKeptByTheOrigin(boolean removed) {
-    fill(3, 3);
+    fill();
     List<Name> copies = copiesAt(mars);
     sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
     writeLongHistory();

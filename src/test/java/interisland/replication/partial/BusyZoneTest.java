@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** What a wildcard over many held names costs its origin, its subscriber and other zones. */
@@ -46,10 +44,8 @@ class BusyZoneTest {
         .allMatch(name -> mars.zone(apex).verdict(name).equals(earth.zone(apex).verdict(name)));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWildcardMarksOnlyTheNamesThatItAnswersFor(boolean upgraded) {
-    earth.replica.useFormat(upgraded ? 2 : 3);
+  @Test
+  void aWildcardMarksOnlyTheNamesThatItAnswersFor() {
     earth.create(
         "earth.",
         IntStream.range(0, 5000)
@@ -58,10 +54,6 @@ class BusyZoneTest {
     hold("host", 5000, "earth.");
     hold("absent", 30, "earth.");
     hold("below", 2000, "host1.earth.");
-    if (upgraded) {
-      earth.replica.upgrade();
-      world.settle();
-    }
 
     for (Runnable change :
         new Runnable[] {

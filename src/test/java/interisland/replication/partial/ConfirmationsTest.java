@@ -62,10 +62,8 @@ class ConfirmationsTest {
     assertThat(mars.partials.requestsSent()).isOne();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aRefusalIsPassedOnFromFormat4(int format) {
-    mars.replica.useFormat(format);
+  @Test
+  void aRefusalIsPassedOn() {
     earth.create("child.earth.");
     mars.copy(earth, "child.earth.");
     String data = "61".repeat(50_000);
@@ -75,7 +73,7 @@ class ConfirmationsTest {
     String ticket = mars.ask(host(1), NAME, true);
     world.settle();
     assertThat(mars.isAnswered(ticket)).isTrue();
-    assertThat(mars.slip(ticket).homeless()).isEqualTo(format == 4);
+    assertThat(mars.slip(ticket).homeless()).isTrue();
     assertThat(mars.partials.requestsSent()).isOne();
 
     earth.create("child.earth.");

@@ -59,14 +59,9 @@ class RandomEditsTest {
     }
 
     void run() throws IOException {
-      int upgradeAt = seed % 3 == 0 ? 200 : -1;
-      earth.replica.useFormat(upgradeAt < 0 ? 3 : 2);
       earth.create(APEX);
       versions.put(1, earth.zone(APEX));
       for (int step = 0; step < 400; step++) {
-        if (step == upgradeAt) {
-          earth.replica.upgrade();
-        }
         Island asker = askers.get(random.nextInt(2));
         int choice = random.nextInt(100);
         if (choice < 40) {

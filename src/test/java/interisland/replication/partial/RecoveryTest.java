@@ -86,14 +86,6 @@ class RecoveryTest {
   }
 
   @Test
-  void anOriginOfFormat2IsSeenToGoBack() {
-    world.network.formats.put("earth", 2);
-    world.network.formats.put("mars", 2);
-    rollBackTo(100);
-    assertStoppedAtFork();
-  }
-
-  @Test
   void anOriginThatLostNothingThatWasShownIsFollowed() {
     rollBackTo(2, 3, 4);
     assertThat(mars.forked).isEmpty();
@@ -124,30 +116,19 @@ class RecoveryTest {
     assertThat(mars.zone("earth.")).isNull();
   }
 
-  private void forgetAZoneThatNoListHas(int format) {
-    mars.replica.useFormat(format);
-    earth.replica.useFormat(format);
+  private void forgetAZoneThatNoListHas() {
     earth.create("farm.earth.", "www.farm.earth. 60 IN A 10.0.0.7");
     mars.ask("www.farm.earth");
     world.settle();
     earth.replica.kill();
     earth = new Island(world, "earth");
-    earth.replica.useFormat(format);
     writeHistory(2, 3);
     world.scheduler.runFor(200_000);
   }
 
   @Test
-  void inFormat3AReplicaThatNoListHasGoesIfItsOriginComesBackWithoutIt() {
-    forgetAZoneThatNoListHas(3);
-    assertThat(mars.zone("farm.earth.")).isNull();
-    assertThat(mars.records("www.farm.earth")).containsExactly("www.farm.earth. 60 IN A 10.0.0.3");
-    assertThat(mars.forked).isEmpty();
-  }
-
-  @Test
   void aReplicaThatNoListHasIsForkedIfItsOriginComesBackWithoutIt() {
-    forgetAZoneThatNoListHas(4);
+    forgetAZoneThatNoListHas();
     assertThat(mars.forked).containsExactly(Name.of("farm.earth."));
     assertThat(mars.records("www.farm.earth")).containsExactly("www.farm.earth. 60 IN A 10.0.0.7");
     assertThat(mars.lookUp("www.farm.earth").zones().getFirst().ageMs()).isGreaterThan(190_000);

@@ -16,11 +16,9 @@ import interisland.zone.lookup.Answer.Status;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
-/** Bad records, lost replies, and replicas that were wrong before an upgrade. */
+/** Bad records and lost replies. */
 class RepairTest {
   private static final String WWW = "www.earth. 60 IN A 192.0.2.1";
   private static final String MOVED = "www.earth. 60 IN A 192.0.2.2";
@@ -50,10 +48,8 @@ class RepairTest {
     return mars.replica.state.alarms().active().stream().map(Alarms.Alarm::kind).toList();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aRecordThatDoesNotParseHarmsNoOtherName(int readersFormat) {
-    world.network.formats.put("mars", readersFormat);
+  @Test
+  void aRecordThatDoesNotParseHarmsNoOtherName() {
     holdOneName();
     Rr bad = new Rr(Name.of("dane.earth"), Type.TLSA, 60, new byte[] {3, 1});
     earth.edit("earth.", List.of(), List.of(bad));
@@ -63,7 +59,7 @@ class RepairTest {
 
     assertThat(tickets).allMatch(mars::isAnswered);
     assertThat(mars.records("www.earth")).containsExactly(MOVED);
-    assertThat(mars.slip(tickets.getFirst()).homeless()).isEqualTo(readersFormat == 1);
+    assertThat(mars.slip(tickets.getFirst()).homeless()).isFalse();
   }
 
   @Test
@@ -106,11 +102,8 @@ class RepairTest {
     assertThat(alarms()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void afterAReplyThatCannotBeReadNothingIsWrongAndEveryTicketEnds(int originsFormat) {
-    world.network.formats.put("earth", originsFormat);
-    world.network.formats.put("mars", originsFormat);
+  @Test
+  void afterAReplyThatCannotBeReadNothingIsWrongAndEveryTicketEnds() {
     holdOneName();
     String ticket = loseReplies();
     earth.edit("earth.", "+x.earth. 60 IN A 192.0.2.9");
@@ -127,32 +120,6 @@ class RepairTest {
     }
     assertThat(mars.records("www.earth")).containsExactly(MOVED);
     assertThat(mars.isAnswered(ticket)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aReplicaThatIsWrongAlreadyMendsItselfAfterTheUpgrade(boolean originToo) {
-    earth.replica.useFormat1();
-    mars.replica.useFormat1();
-    world.network.formats.put("earth", 1);
-    holdOneName();
-    String ticket = loseReplies();
-    earth.edit("earth.", "+x.earth. 60 IN A 192.0.2.9");
-    world.settle();
-    assertThat(mars.zone("earth.").soa()).isEqualTo(earth.zone("earth.").soa());
-    assertThat(mars.records("www.earth")).containsExactly(WWW);
-
-    if (originToo) {
-      earth.replica.upgrade();
-      world.network.formats.clear();
-    }
-    mars.replica.upgrade();
-    world.settle();
-    assertThat(mars.partials.requestsSent()).as("nothing is overdue yet").isEqualTo(2);
-    world.scheduler.runFor(130_000);
-    assertThat(mars.records("www.earth")).containsExactly(MOVED);
-    assertThat(mars.isAnswered(ticket)).isTrue();
-    assertThat(mars.partials.names()).isEqualTo(2);
   }
 
   @Test
@@ -172,12 +139,8 @@ class RepairTest {
     assertThat(alarms()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void verdictsThatTogetherPassAMessagesLimitAllArrive(boolean format1) {
-    if (format1) {
-      earth.replica.useFormat1();
-    }
+  @Test
+  void verdictsThatTogetherPassAMessagesLimitAllArrive() {
     earth.create("earth.", "big.earth. 60 IN NS ns.test.");
     earth.create("big.earth.");
     earth.create("other.earth.");

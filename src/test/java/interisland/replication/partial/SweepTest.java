@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** A wildcard that changes faster than the link can carry the names below it. */
@@ -33,10 +33,9 @@ class SweepTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "2, true", "3, false", "3, true"})
-  void theZoneMovesOnAndItsMissesAreAnswered(int format, boolean restarts, @TempDir Path folder)
+  @ValueSource(booleans = {false, true})
+  void theZoneMovesOnAndItsMissesAreAnswered(boolean restarts, @TempDir Path folder)
       throws IOException {
-    world.network.formats.put("mars", format);
     earth.create("earth.", wildcard(0), "plain.earth. 60 IN A 10.1.1.1");
     earth.create("idle.earth.");
     versions.put(1, earth.zone("earth."));

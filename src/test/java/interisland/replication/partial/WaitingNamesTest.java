@@ -22,8 +22,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Each name that is asked for comes, for one request, and no zone holds up another's. */
@@ -32,17 +30,14 @@ class WaitingNamesTest {
   private final Island earth = new Island(world, "earth");
   private final Island mars = new Island(world, "mars");
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aChainThatComesBackToThisIslandNeedsNoConfirmation(int format) {
-    mars.replica.useFormat(format);
+  @Test
+  void aChainThatComesBackToThisIslandNeedsNoConfirmation() {
     mars.create("mars.", "www.mars. 60 IN CNAME cdn.earth.");
     earth.create("earth.", "cdn.earth. 60 IN CNAME gone.mars.");
     String ticket = mars.ask(host(1), "www.mars", true);
     world.settle();
-    assertThat(mars.isAnswered(ticket)).isEqualTo(format == 4);
-    mars.replica.upgrade();
-    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+
     assertThat(mars.tickets.open()).isZero();
   }
 
@@ -96,18 +91,15 @@ class WaitingNamesTest {
     earth.create("earth.", "corp.earth. 60 IN NS ns.elsewhere.example.");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aDelegatedNameUnderAWholeRootZoneCanBeFetchedAgain(int format) {
-    earth.replica.useFormat(format);
-    mars.replica.useFormat(format);
+  @Test
+  void aDelegatedNameUnderAWholeRootZoneCanBeFetchedAgain() {
     delegateUnderEarthsRoot();
     earth.create(".", "earth. 60 IN NS ns.test.");
     mars.ask("www.earth");
     world.settle();
     mars.ask("www.corp.earth");
     world.settle();
-    assertThat(mars.partials.isComing(Name.of("www.corp.earth"), Type.A)).isEqualTo(format == 3);
+    assertThat(mars.partials.isComing(Name.of("www.corp.earth"), Type.A)).isFalse();
     mars.replica.await(mars.replica.state.propose(new TicketCommand.Unpin()));
     var held = new PartialCommand.HeldName(Name.of("earth."), Name.of("www.corp.earth"));
     mars.replica.await(mars.replica.state.propose(new PartialCommand.Drop(List.of(held))));
@@ -115,18 +107,13 @@ class WaitingNamesTest {
 
     String ticket = mars.ask("www.corp.earth");
     world.settle();
-    assertThat(mars.isAnswered(ticket)).isEqualTo(format == 4);
-    for (Island island : List.of(mars, earth)) {
-      island.replica.upgrade();
-      world.scheduler.runFor(70_000);
-    }
     assertThat(mars.isAnswered(ticket)).isTrue();
+
     assertThat(mars.lookUp("www.corp.earth").status()).isEqualTo(Status.REFERRAL);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void anOriginThatHasNotBeenHeardFromIsAskedForADelegatedName(int originsFormat) {
+  @Test
+  void anOriginThatHasNotBeenHeardFromIsAskedForADelegatedName() {
     delegateUnderEarthsRoot();
     Zone like = earth.zone("earth.");
     mars.copy(earth, "earth.");
@@ -135,22 +122,16 @@ class WaitingNamesTest {
     }
     Set<Name> resolved = new HashSet<>();
     earth.partials.resolveWith((_, name, _) -> resolved.add(name));
-    world.network.formats.put("earth", 1);
-    world.network.formats.put("mars", originsFormat);
     String ticket = mars.ask("www.corp.earth");
-    world.network.formats.put("earth", originsFormat);
     world.scheduler.runFor(10_000);
 
     assertThat(mars.partials.requestsSent()).isOne();
-    assertThat(resolved).hasSize(originsFormat == 1 ? 0 : 1);
-    assertThat(mars.slip(ticket).homeless()).isEqualTo(originsFormat == 1);
+    assertThat(resolved).hasSize(1);
+    assertThat(mars.slip(ticket).homeless()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aForkedZoneHoldsUpOnlyItsOwnLateReplies(int format, @TempDir Path folder)
-      throws IOException {
-    mars.replica.useFormat(format);
+  @Test
+  void aForkedZoneHoldsUpOnlyItsOwnLateReplies(@TempDir Path folder) throws IOException {
     for (String apex : List.of("depot.earth.", "shop.earth.")) {
       earth.create(apex, wildcard(apex, 0));
       hold(1, apex);
@@ -160,10 +141,8 @@ class WaitingNamesTest {
     world.settle();
     order("b.depot.earth", "a.shop.earth");
     world.settle();
-    assertThat(isHeld("a.shop.earth")).isEqualTo(format == 4);
-    mars.replica.upgrade();
-    world.settle();
     assertThat(isHeld("a.shop.earth")).isTrue();
+
     assertThat(isHeld("a.depot.earth")).isFalse();
 
     mars.replica.restart(folder);
@@ -179,10 +158,8 @@ class WaitingNamesTest {
     assertThat(mars.replica.state.alarms().active()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aConfirmationWaitsOnlyForItsOwnZone(int format, @TempDir Path folder) throws IOException {
-    mars.replica.useFormat(format);
+  @Test
+  void aConfirmationWaitsOnlyForItsOwnZone(@TempDir Path folder) throws IOException {
     for (String apex : List.of("depot.earth.", "shop.earth.")) {
       earth.create(apex);
       mars.copy(earth, apex);
@@ -197,10 +174,8 @@ class WaitingNamesTest {
 
     mars.copy(earth, "shop.earth.");
     world.settle();
-    assertThat(mars.isAnswered(ticket)).isEqualTo(format == 4);
-    mars.replica.upgrade();
-    world.settle();
     assertThat(mars.isAnswered(ticket)).isTrue();
+
     assertThat(mars.isAnswered(stopped)).isFalse();
     mars.copy(earth, "depot.earth.");
     world.settle();

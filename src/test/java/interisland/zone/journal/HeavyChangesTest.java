@@ -19,8 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Changes that cost far more than their size. */
@@ -111,21 +109,18 @@ class HeavyChangesTest {
     assertThat(draft.at(POOL)).hasSize(POOL_RECORDS.size());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void piecesThatARestartedNodeAppliesAgainDoNotCountAgainstTheNextCommand(int format) {
+  @Test
+  void piecesThatARestartedNodeAppliesAgainDoNotCountAgainstTheNextCommand() {
     Island origin = withHeavyPiecesStaged();
     origin.ledger.reload();
-    assertThat(resume(origin, format)).isEqualTo(HEAVY_PIECES);
+    assertThat(resume(origin)).isEqualTo(HEAVY_PIECES);
   }
 
   @Test
-  void piecesThatADroppedDraftOvertookCountOnlyInFormat2() {
+  void norDoPiecesThatADroppedDraftOvertook() {
     Island origin = withHeavyPiecesStaged();
     var _ = origin.ledger.draft(APEX);
-    assertThat(resume(origin, 3)).isEqualTo(HEAVY_PIECES);
-    var _ = origin.ledger.draft(APEX);
-    assertThatThrownBy(() -> resume(origin, 2)).hasMessageContaining("send it again");
+    assertThat(resume(origin)).isEqualTo(HEAVY_PIECES);
   }
 
   /** Each new child copies its large parent, so together they pass the bound of one command. */
@@ -139,7 +134,7 @@ class HeavyChangesTest {
     return origin;
   }
 
-  private static int resume(Island origin, int format) {
+  private static int resume(Island origin) {
     return origin.ledger.bounded(
         () -> {
           Draft draft = origin.ledger.resume(APEX);

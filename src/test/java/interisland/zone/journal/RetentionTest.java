@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
   private final MemoryStore store = new MemoryStore();
   private final ZoneTables zones = new ZoneTables();
-  private int format = 3;
   private final StoredLedger ledger = new StoredLedger(store, zones);
 
   private Name create(int number) {
@@ -50,11 +49,9 @@ class RetentionTest {
   }
 
   @Test
-  void zonesWithHistoryShareTheIslandsBudgetAlsoAfterAnUpgrade() {
-    format = 2;
+  void zonesWithHistoryShareTheIslandsBudget() {
     List<Name> all = IntStream.range(0, 4096).mapToObj(this::create).toList();
     all.subList(0, 1024).forEach(apex -> churn(apex, 4));
-    format = 3;
     all.subList(0, 2048).forEach(apex -> churn(apex, 4));
     Name busy = all.getFirst();
     for (int sharers : List.of(2048, 1024)) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.zone.Claim;
-import interisland.zone.lookup.Answer.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,11 +62,5 @@ class LocalZonesTest {
             List.of(
                 "1.2.32.172.in-addr.arpa.", "local.org.", "3.2.1.10.in-addr.arpa.", "x.home.arpa."))
         .allMatch(name -> rig.ask(name, "PTR") == null);
-  }
-
-  @Test
-  void aCommandInFormat1FindsWhatOlderMembersDo() {
-    assertThat(Lookup.answer(rig.tables.snapshot(), Name.of("localhost"), Type.A, 0).status())
-        .isEqualTo(Status.MISS);
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
-import org.xbill.DNS.Type;
 
 class OverridesTest {
   private final Rig rig = new Rig();
@@ -79,7 +78,6 @@ class OverridesTest {
           .containsExactly("earth. 300 IN SOA ns.earth. admin.earth. 7 1 1 1 300");
     }
     assertThat(rig.ask("other.site.earth.", "A").getRcode()).isEqualTo(Rcode.NXDOMAIN);
-    assertThat(inFormat3("site.earth.", Type.A)).isEqualTo(Answer.Status.NXDOMAIN);
 
     override("time.earth.");
     Overrides.set(rig.tables, Name.of("time.lab.site.earth."), List.of(), Rig.NOW, 0);
@@ -97,10 +95,5 @@ class OverridesTest {
     assertThat(Rig.section(rig.ask("earth.", "A"), Section.ANSWER))
         .containsExactly("earth. 60 IN A 10.3.0.1");
     assertThat(Rig.section(rig.ask("earth.", "MX"), Section.ANSWER)).isEmpty();
-    assertThat(inFormat3("earth.", Type.SOA)).isEqualTo(Answer.Status.NODATA);
-  }
-
-  private Answer.Status inFormat3(String name, int type) {
-    return Lookup.answer(rig.tables.snapshot(), Name.of(name), type, Rig.NOW).status();
   }
 }

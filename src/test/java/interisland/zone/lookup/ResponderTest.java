@@ -302,7 +302,6 @@ class ResponderTest {
         .last()
         .hasToString("n33.chain. 600 IN A 10.0.0.1");
     assertThat(Lookup.answer(zones, Name.of("n0.chain."), Type.A, rig.now).records()).hasSize(32);
-    assertThat(Lookup.answer(zones, Name.of("n1.chain."), Type.A, rig.now).records()).hasSize(32);
   }
 
   private Message edns(String name, int version, EDNSOption... options) {

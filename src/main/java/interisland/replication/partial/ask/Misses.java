@@ -38,7 +38,7 @@ public final class Misses {
   public static boolean isWithheld(@Nullable Zone zone, Name name) {
     return zone != null
         && zone.info().withheld()
-        && (zone.whole() || (zone.verdict(name) != null && !(mayNeverBeSealed(zone))));
+        && (zone.whole() || (zone.verdict(name) != null && !mayNeverBeSealed(zone)));
   }
 
   /**

@@ -210,7 +210,7 @@ public final class Origin {
           && !expiry.confirmForget(this, request)) {
         continue;
       }
-      message.raw((request).toBytes());
+      message.raw(request.toBytes());
     } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy));
     store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
     return message.toBytes();

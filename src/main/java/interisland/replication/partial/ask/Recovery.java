@@ -33,7 +33,6 @@ final class Recovery {
   private static final long UNREAD = -1;
 
   private final StateContext replica;
-  private final Transport transport;
   private final ZoneLists lists;
   private final ReplicaDrafts drafts;
   private final PartialListener listener;
@@ -50,7 +49,7 @@ final class Recovery {
       PartialListener listener) {
     this.listener = listener;
     this.replica = replica;
-    this.transport = transport;
+
     this.lists = lists;
     this.drafts = drafts;
     this.leftovers = leftovers;
@@ -259,6 +258,6 @@ final class Recovery {
     Stream<Zone> zones =
         replica.zones().snapshot().all().stream()
             .filter(zone -> !zone.whole() && zone.info().origin().equals(island));
-    return (zones.sorted(Comparator.comparing(Zone::apex))).toList();
+    return zones.sorted(Comparator.comparing(Zone::apex)).toList();
   }
 }

@@ -201,7 +201,7 @@ final class ReplyReader {
     for (ReplySection section : reply.sections()) {
       Zone zone = zones.get(section.apex());
       if (!Leftovers.speaksFor(origin, zones, section.apex())
-          || (section.apex().equals(Overrides.APEX))) {
+          || section.apex().equals(Overrides.APEX)) {
         disown(origin, section, reply.late() > 0);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());

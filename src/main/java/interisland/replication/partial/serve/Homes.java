@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * Finds the zones in which an origin answers a request.
  *
  * @param island the origin
- * @param format what the island that asks reads
  */
 record Homes(String island, Zones zones, Subscriptions subscriptions) {
   /** The own zones that speak for a name: two at an apex, as the zone above holds the DS set. */

@@ -176,7 +176,7 @@ public final class ReplyWriter {
         State state = subscriptions.watches.get(subscription);
         if (subscriber.isSweeping(request.apex())) {
           subscriber.heldUp.add(request);
-        } else if (state != null && !(state.owed())) {
+        } else if (state != null && !state.owed()) {
           // An island that is owed an answer holds nothing to forget, and would never ask again.
           end(subscription, state);
         }
@@ -256,7 +256,7 @@ public final class ReplyWriter {
   /** A root zone that is whole resolves nothing, though it is told of a delegated name too. */
   private boolean isResolved(Zone zone, Name name) {
     Zone root = finder.resolving(zone, name);
-    return root != null && !(root.whole());
+    return root != null && !root.whole();
   }
 
   /**
@@ -373,7 +373,7 @@ public final class ReplyWriter {
     if (turn.equals(Turn.LAST) || !homes.stream().allMatch(this::takesLateVerdicts)) {
       return false;
     }
-    return (homes.size() == 1 && turn.level() >= Turn.BULK) || (isBulky(homes, name));
+    return (homes.size() == 1 && turn.level() >= Turn.BULK) || isBulky(homes, name);
   }
 
   private boolean takesLateVerdicts(Zone zone) {

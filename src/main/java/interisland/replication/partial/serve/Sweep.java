@@ -147,13 +147,12 @@ final class Sweep {
       next = rest == null ? null : rest.write(new ByteWriter().raw(end)).toBytes();
     }
     ByteWriter section = new ByteWriter();
-    new ReplySection(apex, false, items, next == null ? seal(replica, version) : null)
-        .write(section);
+    new ReplySection(apex, false, items, next == null ? seal(version) : null).write(section);
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
   }
 
   /** The version is as old as the sweep, and no heartbeat vouches for it. */
-  private ReplySection.Seal seal(StateContext replica, Zone zone) {
+  private ReplySection.Seal seal(Zone zone) {
     long confirmedAt = zone.info().credibleAt(beganAt);
     return ReplySection.Seal.of(
         zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false);

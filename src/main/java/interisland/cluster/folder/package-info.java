@@ -1,0 +1,2 @@
+/** A gateway's data folder and the checkpoints in it. */
+package interisland.cluster.folder;
