@@ -42,9 +42,8 @@ import org.slf4j.LoggerFactory;
  * One run of MicroRaft over a log, on the raft loop. Whatever changes the log from outside stops
  * the driver and starts another.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
-public // outcomes are read from the log, and senders retry
-final class RaftDriver implements RaftNodeExecutor, Transport {
+@SuppressWarnings("FutureReturnValueIgnored") // outcomes are read from the log, and senders retry
+public final class RaftDriver implements RaftNodeExecutor, Transport {
   /**
    * The driver's owner. It has stopped when it reports anything but {@link #stepped}, {@link
    * #cutOff} or {@link #cannotHear}.

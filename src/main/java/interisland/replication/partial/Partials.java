@@ -127,7 +127,6 @@ public final class Partials implements StateModule<PartialCommand> {
 
   public Partials(StateContext replica, Ledger ledger, Transport transport, ZoneLists lists) {
     this.replica = replica;
-
     expectations = new Expectations(replica, transport);
     this.lists = lists;
     holdings = new Holdings(replica.store());

@@ -67,9 +67,8 @@ public record Context(
   }
 
   /** Proposes a command and, back on the state loop, says whether it is known to have applied. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public // the callback takes the failure
-  void propose(Command<?> command, Consumer<Boolean> applied) {
+  @SuppressWarnings("FutureReturnValueIgnored") // the callback takes the failure
+  public void propose(Command<?> command, Consumer<Boolean> applied) {
     replica
         .propose(command)
         .whenComplete(

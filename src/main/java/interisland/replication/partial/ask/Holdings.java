@@ -45,9 +45,8 @@ public final class Holdings {
 
   /** One row. */
   public record Holding(HeldName held, long usedAt, String origin, Stage stage) {
-    @SuppressWarnings("EnumOrdinal")
-    public // the order is the format
-    static Holding of(Page.Row row) {
+    @SuppressWarnings("EnumOrdinal") // the order is the format
+    public static Holding of(Page.Row row) {
       Name apex = Name.fromWire(row.key(), PREFIX.length);
       Name name = Name.fromWire(row.key(), PREFIX.length + apex.length());
       ByteReader in = new ByteReader(row.value());

@@ -49,7 +49,6 @@ final class Recovery {
       PartialListener listener) {
     this.listener = listener;
     this.replica = replica;
-
     this.lists = lists;
     this.drafts = drafts;
     this.leftovers = leftovers;

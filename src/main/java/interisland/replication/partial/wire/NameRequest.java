@@ -83,9 +83,8 @@ public record NameRequest(
     return new StreamMessage(time, requests);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  public // the order is the format
-  byte[] toBytes() {
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  public byte[] toBytes() {
     ByteWriter out = new ByteWriter();
     if (comparison != null) {
       comparison.write(out.u8(COMPARISON_TAG));

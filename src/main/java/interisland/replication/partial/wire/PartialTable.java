@@ -85,9 +85,8 @@ public enum PartialTable {
   /** Asking: origin and apex, to nothing. Zones whose replies have yet to reach a feed's head. */
   OVERTAKEN;
 
-  @SuppressWarnings("EnumOrdinal")
-  public // the order is the format
-  ByteWriter key() {
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  public ByteWriter key() {
     return Keyspace.PARTIAL.key(ordinal());
   }
 
