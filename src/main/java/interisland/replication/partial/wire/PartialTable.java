@@ -87,9 +87,8 @@ public enum PartialTable {
   /** Origin: a queue, for each island, of requests that wait for a suffix to open. */
   AWAITING_OPENING;
 
-  @SuppressWarnings("EnumOrdinal")
-  public // the order is the format
-  ByteWriter key() {
+  @SuppressWarnings("EnumOrdinal") // the order is the format
+  public ByteWriter key() {
     return Keyspace.PARTIAL.key(ordinal());
   }
 
