@@ -392,10 +392,11 @@ paths:
                 properties:
                   changed: {type: boolean}
                   hidden: {type: array, items: {type: string}}
+                  closed: {type: array, items: {type: string}, description: "The suffixes under which nothing leaves."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/publish:
     post:
-      summary: Withdraw patterns that were hidden
+      summary: Withdraw patterns that were hidden, or open closed suffixes
       x-access: zone-admin
       security: [{token: []}]
       parameters:
@@ -410,6 +411,45 @@ paths:
                 properties:
                   changed: {type: boolean}
                   hidden: {type: array, items: {type: string}}
+                  closed: {type: array, items: {type: string}, description: "The suffixes under which nothing leaves."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/resume:
+    get:
+      summary: What a restored island would serve, publish and follow again
+      x-access: admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: All that waits for the order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  due: {type: boolean, description: "Whether anything waits."}
+                  suffixes: {type: array, items: {type: string}}
+                  zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}}}}
+                  hidden: {type: array, items: {type: string}}
+                  primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Serve and publish a restored island's own zones again
+      x-access: admin
+      security: [{token: []}]
+      parameters:
+        - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits. Give either this or `suffixes`."}
+        - {name: suffixes, in: query, schema: {type: string}, description: "Those that are still this island's, with commas between."}
+        - {name: except, in: query, schema: {type: string}, description: "Zones or suffixes among them that have moved away, with commas between."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  resumed: {type: array, items: {type: string}}
+                  waiting: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/refill:
     post:

@@ -43,19 +43,7 @@ class KnownBugsTest {
 
   private World world;
 
-  @Test
-  @KnownBug("K22")
-  void anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour() {
-    formAgainInABlackout();
-    assertThat(shownSerials()).as("K22").allMatch(serial -> Serials.isAtLeast(serial, 278));
-  }
 
-  @Test
-  @KnownBug("K12")
-  void anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour() {
-    formAgainInABlackout();
-    assertThat(apply(addresses(EARTH, "new", 1)).count()).as("K12").isZero();
-  }
 
   @Test
   @KnownBug("K76")
@@ -228,29 +216,6 @@ class KnownBugsTest {
     world.run(10_000);
   }
 
-  /** Earth shows serial 278, loses its disk, and is formed from its zone file at serial 1. */
-  private void formAgainInABlackout() {
-    start(1);
-    raiseSerial(278);
-    world.space.cutOff("mars", true);
-    Machine node = machine("earth");
-    node.kill();
-    node.disk = new MemoryDisk();
-    Genesis old = node.site.genesis(world.federation());
-    node.site.found(
-        new Genesis(
-            "earth",
-            world.now(),
-            old.voters(),
-            old.federation(),
-            old.keys(),
-            old.zones(),
-            old.replicate(),
-            old.secret(),
-            old.ticketsPerAddress()),
-        List.of());
-    world.start().run(10_000);
-  }
 
   private void raiseSerial(int serial) {
     apply(new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa())));

@@ -52,10 +52,10 @@ public final class OwnSuffixes implements StateModule<Resume> {
     /** Whether nothing has been opened since the restore. */
     boolean silent;
 
-    Switches closed = new Switches();
+    Switches closed = Switches.allOff();
 
     /** What the orders to resume have left out. */
-    Switches awaiting = new Switches();
+    Switches awaiting = Switches.allOff();
   }
 
   static final byte[] STATE = Keyspace.SUFFIXES.key(0).toBytes();
@@ -153,7 +153,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** The suffixes, and the zones that were left out, which an order to resume can name. */
   public List<Name> awaiting() {
-    return Stream.concat(all().stream(), state.awaiting.turnedOn().stream())
+    return Stream.concat(all().stream(), state.awaiting.on().stream())
         .filter(name -> awaitsResume(name) && isOurs(name))
         .distinct()
         .sorted()
@@ -170,7 +170,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
     state.restored = true;
     state.paused = true;
     state.silent = true;
-    state.awaiting = new Switches();
+    state.awaiting = Switches.allOff();
     save();
     barZones();
   }
@@ -260,8 +260,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
     outdateLostZones();
     Stream.of(awaiting(), except)
         .flatMap(List::stream)
-        .forEach(name -> state.awaiting.settings().put(name, true));
-    resumed.forEach(name -> state.awaiting.settings().put(name, false));
+        .forEach(name -> state.awaiting.put(name, true));
+    resumed.forEach(name -> state.awaiting.put(name, false));
     state.paused = false;
     state.silent = false;
     save();
@@ -297,7 +297,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** A zone that is lost before it is resumed may have been another island's for any time. */
   private void outdateLostZones() {
-    if (state.paused || !state.awaiting.turnedOn().isEmpty()) {
+    if (state.paused || !state.awaiting.on().isEmpty()) {
       ownZones()
           .map(Zone::apex)
           .filter(apex -> awaitsResume(apex) && !isOurs(apex))

@@ -4,6 +4,7 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.origin.suffixes.Resume;
 import interisland.dns.Name;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,7 +48,20 @@ class PrimaryBehindTest {
   }
 
   @Test
-  void anOrderToRewindCountsOnceAndOnlyForAZoneThatIsHeldBack() {
+void noPrimaryIsAskedUntilResume() {
+rig.replica.entry(rig.suffixes::pause);
+rig.dialer.requests.clear();
+publish(11);
+rig.scheduler.runFor(2 * Rig.REFRESH_MS);
+assertThat(rig.dialer.requests).isEmpty();
+assertThat(rig.earth().info().withheld()).isTrue();
+
+rig.order(Resume.ALL);
+assertThat(rig.serial()).isEqualTo(11);
+assertThat(rig.earth().info().withheld()).isFalse();
+}
+
+@Test void anOrderToRewindCountsOnceAndOnlyForAZoneThatIsHeldBack() {
     rig.rewind("earth.");
     publish(5);
     assertThat(rig.serial()).isEqualTo(10);

@@ -11,24 +11,42 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Hiding travels with a data folder and with an export. */
+/** Hiding travels with an export, and can be repeated in time after a restore. */
 class HiddenZonesIT {
   private static final String NODE = "earth-1";
+private static final String FILMS = "films.library.earth.";
 
   @Test
-  void aReplacedFolderKnowsWhatWasHiddenAfterTheBackup(@TempDir Path folder) throws Exception {
+  void aHideThatTheBackupLacksIsRepeatedBeforeAnythingLeaves(@TempDir Path folder) throws Exception {
     try (Drill drill = Drill.up("hidden-restored", 1, 1)) {
       Path backup = folder.resolve("backup");
       drill.lab().command("backup", backup.toString(), "--island=earth").ok();
-      drill.kill("tharsis-1");
+      
       drill.lab().command("hide", "library.earth.", "--island=earth").ok();
-      eventually(() -> assertThat(drill.data(NODE).resolve("hidden")).exists());
+      drill.await("tharsis-1", FILMS, "referral");
 
       drill.kill(NODE);
-      Shell.run(Shell.LAUNCHER, "restore", backup, drill.config(NODE), "--replace").ok();
-      drill.start(NODE);
+      assertThat(Shell.interisland("restore", backup, drill.config(NODE), "--replace").ok()).contains("interisland resume");
+RunningLab lab = drill.lab();
+lab.restart(NODE);
+drill.awaitAlarm(NODE, "awaits-resume");
+assertThat(drill.outcome(NODE, FILMS)).isEqualTo("pending");
+assertThat(lab.command("resume", "--island=earth").ok()).containsPattern("library.earth. +will get it");
+assertThat(lab.command("resume", "tharsis.", "--island=earth").err()).contains("not among this island's suffixes");
+assertThat(lab.command("resume", "earth.", "--all", "--island=earth").err()).contains("either");
+assertThat(drill.alarms("tharsis-1")).doesNotContain("new-epoch");
 
-      eventually(() -> assertThat(hidden(drill, NODE)).contains("library.earth."));
+lab.command("hide", "library.earth.", "--island=earth").ok();
+assertThat(lab.command("resume", "--island=earth").ok()).containsPattern("library.earth. +will not get it");
+assertThat(lab.command("resume", "earth.", "--island=earth").ok()).contains("Resumed: earth.");
+assertThat(drill.outcome(NODE, FILMS)).isEqualTo("ok");
+assertThat(lab.command("resume", "--island=earth").ok()).contains("Nothing waits");
+
+drill.awaitAlarm("tharsis-1", "new-epoch");
+lab.command("adopt", "earth", "--accept-loss", "--island=tharsis").ok();
+drill.add(NODE, "after.earth.");
+drill.await("tharsis-1", "after.earth.", "ok");
+assertThat(drill.outcome("tharsis-1", FILMS)).isEqualTo("referral");
     }
   }
 

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.origin.suffixes.Resume;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
@@ -84,7 +85,7 @@ class MovedResolverTest {
   }
 
   @Test
-  void aRestoreHoldsItBackUntilNoEarlierFollowerIsAwaited() {
+  void aRestoreHoldsItBackUntilResume() {
     Name name = Name.of("db.lab.luna.");
     open("lab.luna.");
     earth.order(new FeedCommand.Subscribe(Archipelago.patterns("luna.")));
@@ -93,13 +94,13 @@ class MovedResolverTest {
     luna.replica.state.found(luna.replica.state.epoch() + 1, sea.now());
     luna.replica.entry(
         () -> {
-          luna.feeds.restoring();
+          luna.feeds.restoring(); luna.suffixes.pause();
           luna.feeds.restored();
         });
     luna.order(new OutsideCommand.Preload(List.of(name)));
     ask(name);
     assertThat(atMars(name)).isEqualTo(Status.MISS);
-    luna.order(new FeedCommand.Dismiss("earth"));
+    luna.order(Resume.ALL);
     sea.run(70_000);
     assertThat(atMars(name)).isEqualTo(Status.OK);
   }

@@ -144,7 +144,10 @@ public final class RunningLab implements AutoCloseable {
     }
   }
 
-  private int port(String node) throws IOException {
+  /** Resumes every suffix of a restored island. */
+public void resume(String island) {command("resume", "--all", "--island=" + island).ok();}
+
+private int port(String node) throws IOException {
     return endpoints().node(node).dnsAddress().getPort();
   }
 
