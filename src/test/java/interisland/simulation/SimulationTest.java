@@ -13,13 +13,14 @@ import org.junit.jupiter.api.Test;
 /** The fixed seeds that every build runs. {@code bin/simulate} runs any others. */
 class SimulationTest {
   private static final int SEEDS = 150;
+  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
 
   @Test
   void keepsEveryPromiseUnderRandomFaults() {
     Campaign campaign = new Campaign();
     List<String> failures = new ArrayList<>();
 
-    campaign.run(0, SEEDS, 2, failures::add);
+    campaign.run(0, SEEDS, THREADS, failures::add);
 
     assertThat(failures).as("replay one with bin/simulate SEED").isEmpty();
     for (String work :
