@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -14,7 +13,6 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
-import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
@@ -42,8 +40,6 @@ class KnownBugsTest {
   private static final Name WWW = Name.of("www.earth.");
 
   private World world;
-
-
 
   @Test
   @KnownBug("K76")
@@ -215,7 +211,6 @@ class KnownBugsTest {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
   }
-
 
   private void raiseSerial(int serial) {
     apply(new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa())));

@@ -3,7 +3,6 @@ package interisland.simulation;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryDisk;
@@ -20,6 +19,7 @@ import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,16 +60,19 @@ class ReplayTest {
     world.await(gateway("earth").island().state().propose(hide));
     world.run(20_000);
     cutOffMars();
-    world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of()); replay();
+    world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of());
+    replay();
 
- world.await(gateway("luna").island().state().propose(new FeedCommand.Subscribe(ALL)));
+    world.await(gateway("luna").island().state().propose(new FeedCommand.Subscribe(ALL)));
     world.run(60_000);
     assertThat(gateway("luna").fence().latest().zones().get(MEDICAL)).isNull();
     assertThat(first(world, "earth").alarms().active())
         .extracting(Alarms.Alarm::kind)
         .contains("awaits-resume");
 
-world.await(gateway("earth").island().state().propose(hide)); world.site("earth").resume(); world.space.cutOff("mars", false);
+    world.await(gateway("earth").island().state().propose(hide));
+    world.site("earth").resume();
+    world.space.cutOff("mars", false);
     world.run(120_000);
     assertThat(gateway("luna").fence().latest().zones().get(Name.of("earth."))).isNotNull();
     assertThat(gateway("luna").fence().latest().zones().get(MEDICAL)).isNull();

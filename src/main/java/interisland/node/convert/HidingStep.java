@@ -51,9 +51,12 @@ final class HidingStep implements Step {
     if (waits || old.row(SETTINGS).orElseThrow().path("restoredAt").asLong(0) != 0) {
       ObjectNode suffixes = JsonNodeFactory.instance.objectNode();
       suffixes.put("version", 1).put("restored", true).put("paused", false).put("silent", waits);
-      suffixes.putObject("closed").putPOJO("on", waits ? List.of(Name.ROOT) : List.of()).putArray("off");
-suffixes.putObject("awaiting").putPOJO("on", List.of()).putArray("off");
-next.store().put(Keyspace.SUFFIXES.key(0).toBytes(), Cbor.encode(suffixes));
+      suffixes
+          .putObject("closed")
+          .putPOJO("on", waits ? List.of(Name.ROOT) : List.of())
+          .putArray("off");
+      suffixes.putObject("awaiting").putPOJO("on", List.of()).putArray("off");
+      next.store().put(Keyspace.SUFFIXES.key(0).toBytes(), Cbor.encode(suffixes));
     }
     for (Name apex : lapsed(old)) {
       next.store().delete(Keyspace.SHOWN.key(LAPSED).raw(apex.wire()).toBytes());

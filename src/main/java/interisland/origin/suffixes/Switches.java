@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** A flag for every name. The nearest setting at or above a name counts, and with none it is off. */
+/**
+ * A flag for every name. The nearest setting at or above a name counts, and with none it is off.
+ */
 record Switches(SortedSet<Name> on, SortedSet<Name> off) {
   static Switches allOff() {
     return new Switches(new TreeSet<>(), new TreeSet<>());

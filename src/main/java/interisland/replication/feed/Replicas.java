@@ -95,8 +95,12 @@ final class Replicas {
   void awaitOrigin(Feed feed) {
     feed.state.restoredAt = context.replica().time();
     feed.state.unconfirmed = true;
-    feed.holdings.keys().forEach(id -> refresh(feed, feed.catalog.require(id)));
-  }
+    for (long id : feed.holdings.keys()) {
+Zone zone = feed.held(id);
+if (zone != null) {
+context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
+listener.zoneChanged(zone.apex());
+}}}
 
   /** Places every zone again, after the patterns or the suffixes changed. */
   void placeAll(Feed feed) {

@@ -65,7 +65,9 @@ class PrimaryBehindIT {
       Shell.interisland(
               "restore", backup, lab.lab().folder().resolve("earth-1/node.toml"), "--replace")
           .ok();
-      lab.restart("earth-1"); lab.resume("earth"); String ticket = earth(lab, "lookup", FARM, "SOA", "--json").json().path("ticket").asString();
+      lab.restart("earth-1");
+      lab.resume("earth");
+      String ticket = earth(lab, "lookup", FARM, "SOA", "--json").json().path("ticket").asString();
       assertThat(lab.dig("earth-1", FARM, "SOA")).contains("SERVFAIL");
       assertThat(lab.dig("earth-1", "-y", lab.endpoints().tsig(), FARM, "AXFR")).contains("failed");
       eventually(() -> lab.command("adopt", "earth", "--accept-loss", "--island=tharsis").ok());

@@ -4,8 +4,8 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.origin.suffixes.Resume;
 import interisland.dns.Name;
+import interisland.origin.suffixes.Resume;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,20 +48,21 @@ class PrimaryBehindTest {
   }
 
   @Test
-void noPrimaryIsAskedUntilResume() {
-rig.replica.entry(rig.suffixes::pause);
-rig.dialer.requests.clear();
-publish(11);
-rig.scheduler.runFor(2 * Rig.REFRESH_MS);
-assertThat(rig.dialer.requests).isEmpty();
-assertThat(rig.earth().info().withheld()).isTrue();
+  void noPrimaryIsAskedUntilResume() {
+    rig.replica.entry(rig.suffixes::pause);
+    rig.dialer.requests.clear();
+    publish(11);
+    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
+    assertThat(rig.dialer.requests).isEmpty();
+    assertThat(rig.earth().info().withheld()).isTrue();
 
-rig.order(Resume.ALL);
-assertThat(rig.serial()).isEqualTo(11);
-assertThat(rig.earth().info().withheld()).isFalse();
-}
+    rig.order(Resume.ALL);
+    assertThat(rig.serial()).isEqualTo(11);
+    assertThat(rig.earth().info().withheld()).isFalse();
+  }
 
-@Test void anOrderToRewindCountsOnceAndOnlyForAZoneThatIsHeldBack() {
+  @Test
+  void anOrderToRewindCountsOnceAndOnlyForAZoneThatIsHeldBack() {
     rig.rewind("earth.");
     publish(5);
     assertThat(rig.serial()).isEqualTo(10);

@@ -156,7 +156,18 @@ class DirectoryIT {
                 .redirectOutput(site.resolve("node.log").toFile())
                 .start();
         try {
-          if (life.equals("rebuilt")) { eventually(() -> Shell.interisland("resume", "--all", "--server", "127.0.0.1:" + ports[1], "--token-file", site.resolve("operator.token")).ok()); eventually(() -> at(lab, "tharsis", "adopt", "luna", "--accept-loss").ok());
+          if (life.equals("rebuilt")) {
+            eventually(
+                () ->
+                    Shell.interisland(
+                            "resume",
+                            "--all",
+                            "--server",
+                            "127.0.0.1:" + ports[1],
+                            "--token-file",
+                            site.resolve("operator.token"))
+                        .ok());
+            eventually(() -> at(lab, "tharsis", "adopt", "luna", "--accept-loss").ok());
           }
           eventually(() -> assertThat(lab.dig("tharsis-1", "crater.luna.", "TXT")).contains(life));
           eventually(

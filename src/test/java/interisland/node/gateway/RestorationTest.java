@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.origin.suffixes.Resume;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.RocksDisk;
@@ -264,14 +265,14 @@ class RestorationTest {
     }
   }
 
-  /** Runs an island of one node from a checkpoint. */
+  /** Runs an island of one node from a checkpoint, and resumes it. */
   private void open(Path checkpoint, Consumer<Island> check) {
     try (RocksDisk disk = newDisk();
         Store store = disk.openCopy(checkpoint.resolve("store"), disk.root().resolve("working"))) {
       replica = new LocalReplica("earth", store, new ZoneTables(), new Scheduler(), () -> epoch);
       Island island = Island.assemble(replica.state, Curves.REAL);
       replica.state.restore(checkpoint, 0, VOTERS);
-      check.accept(island);
+      give(Resume.ALL); check.accept(island);
     }
   }
 }

@@ -2,7 +2,6 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.node.config.NodeConfig;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,37 +56,40 @@ class FoundingIT {
     assertThat(Shell.interisland("form", config(1)).err()).contains("founded before", "--rebuilt");
     assertThat(data(1).resolve("checkpoints")).doesNotExist();
     assertThat(Shell.interisland("form", config(1), "--new").err()).contains("founded before");
-}
+  }
 
-@Test
-void norIsOneThatLostTheNoteOfItsEpochToo() throws Exception {
-Folders.delete(data(1));
-Files.delete(site.resolve("earth-1.epoch"));
-assertThat(Shell.interisland("form", config(1)).err()).contains("is not there", "--rebuilt", "--new");
-assertThat(data(1).resolve("checkpoints")).doesNotExist();
-assertThat(Shell.interisland("form", config(1), "--new", "--rebuilt").err()).contains("either");
-assertThat(Shell.interisland("form", config(1), "--new").ok()).contains("--new");
-}
+  @Test
+  void norIsOneThatLostTheNoteOfItsEpochToo() throws Exception {
+    Folders.delete(data(1));
+    Files.delete(site.resolve("earth-1.epoch"));
+    assertThat(Shell.interisland("form", config(1)).err())
+        .contains("is not there", "--rebuilt", "--new");
+    assertThat(data(1).resolve("checkpoints")).doesNotExist();
+    assertThat(Shell.interisland("form", config(1), "--new", "--rebuilt").err()).contains("either");
+    assertThat(Shell.interisland("form", config(1), "--new").ok()).contains("--new");
+  }
 
-@Test
-void aMarkThatIsOldOrDamagedFoundsNothing() throws Exception {
-Path mark = site.resolve("earth-2.new");
-for (int days : new int[] {-8, 8}) {
-Files.writeString(mark, Instant.now().plus(Duration.ofDays(days)).toString());
-assertThat(Shell.interisland("form", config(2), "--epoch", epoch).err()).contains("good for a week");
-}
-Files.writeString(mark, "");
-assertThat(Shell.interisland("form", config(2), "--epoch", epoch).err()).contains("cannot be read");
-Files.writeString(mark, Instant.now().minus(Duration.ofDays(6)).toString());
-Shell.interisland("form", config(2), "--epoch", epoch).ok();
-assertThat(mark).doesNotExist();
-}
+  @Test
+  void aMarkThatIsOldOrDamagedFoundsNothing() throws Exception {
+    Path mark = site.resolve("earth-2.new");
+    for (int days : new int[] {-8, 8}) {
+      Files.writeString(mark, Instant.now().plus(Duration.ofDays(days)).toString());
+      assertThat(Shell.interisland("form", config(2), "--epoch", epoch).err())
+          .contains("good for a week");
+    }
+    Files.writeString(mark, "");
+    assertThat(Shell.interisland("form", config(2), "--epoch", epoch).err())
+        .contains("cannot be read");
+    Files.writeString(mark, Instant.now().minus(Duration.ofDays(6)).toString());
+    Shell.interisland("form", config(2), "--epoch", epoch).ok();
+    assertThat(mark).doesNotExist();
+  }
 
-@Test
-void aRestoreUsesTheMarkUpToo() throws Exception {
-Shell.interisland("restore", backUp(epoch), config(2)).ok();
-assertThat(site.resolve("earth-2.new")).doesNotExist();
-}
+  @Test
+  void aRestoreUsesTheMarkUpToo() throws Exception {
+    Shell.interisland("restore", backUp(epoch), config(2)).ok();
+    assertThat(site.resolve("earth-2.new")).doesNotExist();
+  }
 
   @Test
   void firstFormingsThatNeverTookEffectAreNoEarlierLife() throws Exception {

@@ -1,6 +1,5 @@
 package interisland.node.recovery;
 
-import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.RunningLab;
@@ -14,39 +13,46 @@ import org.junit.jupiter.api.io.TempDir;
 /** Hiding travels with an export, and can be repeated in time after a restore. */
 class HiddenZonesIT {
   private static final String NODE = "earth-1";
-private static final String FILMS = "films.library.earth.";
+  private static final String FILMS = "films.library.earth.";
 
   @Test
-  void aHideThatTheBackupLacksIsRepeatedBeforeAnythingLeaves(@TempDir Path folder) throws Exception {
+  void aHideThatTheBackupLacksIsRepeatedBeforeAnythingLeaves(@TempDir Path folder)
+      throws Exception {
     try (Drill drill = Drill.up("hidden-restored", 1, 1)) {
       Path backup = folder.resolve("backup");
       drill.lab().command("backup", backup.toString(), "--island=earth").ok();
-      
+
       drill.lab().command("hide", "library.earth.", "--island=earth").ok();
       drill.await("tharsis-1", FILMS, "referral");
 
       drill.kill(NODE);
-      assertThat(Shell.interisland("restore", backup, drill.config(NODE), "--replace").ok()).contains("interisland resume");
-RunningLab lab = drill.lab();
-lab.restart(NODE);
-drill.awaitAlarm(NODE, "awaits-resume");
-assertThat(drill.outcome(NODE, FILMS)).isEqualTo("pending");
-assertThat(lab.command("resume", "--island=earth").ok()).containsPattern("library.earth. +will get it");
-assertThat(lab.command("resume", "tharsis.", "--island=earth").err()).contains("not among this island's suffixes");
-assertThat(lab.command("resume", "earth.", "--all", "--island=earth").err()).contains("either");
-assertThat(drill.alarms("tharsis-1")).doesNotContain("new-epoch");
+      assertThat(Shell.interisland("restore", backup, drill.config(NODE), "--replace").ok())
+          .contains("interisland resume");
+      RunningLab lab = drill.lab();
+      lab.restart(NODE);
+      drill.awaitAlarm(NODE, "awaits-resume");
+      assertThat(drill.outcome(NODE, FILMS)).isEqualTo("pending");
+      assertThat(lab.command("resume", "--island=earth").ok())
+          .containsPattern("library.earth. +will get it");
+      assertThat(lab.command("resume", "tharsis.", "--island=earth").err())
+          .contains("not among this island's suffixes");
+      assertThat(lab.command("resume", "earth.", "--all", "--island=earth").err())
+          .contains("either");
+      assertThat(drill.alarms("tharsis-1")).doesNotContain("new-epoch");
 
-lab.command("hide", "library.earth.", "--island=earth").ok();
-assertThat(lab.command("resume", "--island=earth").ok()).containsPattern("library.earth. +will not get it");
-assertThat(lab.command("resume", "earth.", "--island=earth").ok()).contains("Resumed: earth.");
-assertThat(drill.outcome(NODE, FILMS)).isEqualTo("ok");
-assertThat(lab.command("resume", "--island=earth").ok()).contains("Nothing waits");
+      lab.command("hide", "library.earth.", "--island=earth").ok();
+      assertThat(lab.command("resume", "--island=earth").ok())
+          .containsPattern("library.earth. +will not get it");
+      assertThat(lab.command("resume", "earth.", "--island=earth").ok())
+          .contains("Resumed: earth.");
+      assertThat(drill.outcome(NODE, FILMS)).isEqualTo("ok");
+      assertThat(lab.command("resume", "--island=earth").ok()).contains("Nothing waits");
 
-drill.awaitAlarm("tharsis-1", "new-epoch");
-lab.command("adopt", "earth", "--accept-loss", "--island=tharsis").ok();
-drill.add(NODE, "after.earth.");
-drill.await("tharsis-1", "after.earth.", "ok");
-assertThat(drill.outcome("tharsis-1", FILMS)).isEqualTo("referral");
+      drill.awaitAlarm("tharsis-1", "new-epoch");
+      lab.command("adopt", "earth", "--accept-loss", "--island=tharsis").ok();
+      drill.add(NODE, "after.earth.");
+      drill.await("tharsis-1", "after.earth.", "ok");
+      assertThat(drill.outcome("tharsis-1", FILMS)).isEqualTo("referral");
     }
   }
 

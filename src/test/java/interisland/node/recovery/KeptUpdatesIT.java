@@ -197,7 +197,9 @@ class KeptUpdatesIT {
     Path backup = drill.file("earth.backup");
     drill.lab().command("backup", backup, "--island=earth").ok();
     drill.kill("earth-1");
-    Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok(); drill.lab().restart("earth-1"); drill.lab().resume("earth");
+    Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+    drill.lab().restart("earth-1");
+    drill.lab().resume("earth");
   }
 
   private static Path farm(Drill drill, int serial, String... records) throws IOException {

@@ -30,9 +30,10 @@ class OlderSerialIT {
       assertThat(Shell.interisland(restore, "--leap=0").err()).contains("--leap must be");
       assertThat(Shell.interisland(restore, "--leap=2000000001").err()).contains("--leap must be");
       Shell.interisland(restore, "--leap=2000000000").ok();
-      drill.lab().restart("earth-1"); drill.lab().resume("earth");
+      drill.lab().restart("earth-1");
+      drill.lab().resume("earth");
 
- assertThat(serial(drill, "earth-1", "earth."))
+      assertThat(serial(drill, "earth-1", "earth."))
           .isEqualTo((before + 2_000_000_000) % (1L << 32));
       assertThat(drill.lab().command("zone", "add", farm(drill, 7)).ok())
           .contains("serial 2000000007", "above the file's");
@@ -111,7 +112,10 @@ class OlderSerialIT {
     drill.kill("earth-1");
     Folders.delete(drill.data("earth-1"));
     Shell.interisland("form", drill.config("earth-1"), List.of(options)).ok();
-    drill.lab().restart("earth-1"); drill.awaitAlarm("earth-1", "awaits-resume"); drill.lab().resume("earth"); drill.awaitAlarm("tharsis-1", "new-epoch");
+    drill.lab().restart("earth-1");
+    drill.awaitAlarm("earth-1", "awaits-resume");
+    drill.lab().resume("earth");
+    drill.awaitAlarm("tharsis-1", "new-epoch");
     drill.lab().command("adopt", "earth", "--accept-loss", "--island=tharsis").ok();
   }
 

@@ -57,7 +57,8 @@ class RestoreIT {
               "--epoch",
               first.path("epoch").asLong())
           .ok();
-      drill.lab().restart(EARTH); drill.lab().resume("earth");
+      drill.lab().restart(EARTH);
+      drill.lab().resume("earth");
 
       for (String node : EARTH) {
         assertThat(drill.outcome(node, "before.earth.")).isEqualTo("ok");
@@ -111,7 +112,9 @@ class RestoreIT {
 
       drill.lab().lab().setLinkDown("earth", "tharsis", true);
       drill.kill("tharsis-1");
-      Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok(); drill.lab().restart("tharsis-1"); drill.lab().resume("tharsis");
+      Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok();
+      drill.lab().restart("tharsis-1");
+      drill.lab().resume("tharsis");
       assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("ok");
       assertThat(ticket(drill, "b.library.earth.")).isNotEqualTo(lost);
       assertThatThrownBy(() -> drill.client("tharsis-1").get("/v1/tickets/" + lost))
@@ -151,7 +154,9 @@ class RestoreIT {
       }
 
       drill.kill("tharsis-1");
-      Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok(); lab.restart("tharsis-1"); lab.resume("tharsis");
+      Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok();
+      lab.restart("tharsis-1");
+      lab.resume("tharsis");
       drill.add("tharsis-1", "restored.tharsis.");
       drill.add("earth-1", "meanwhile.earth.");
       drill.awaitAlarm("earth-1", "bad-bundles");
@@ -185,7 +190,10 @@ class RestoreIT {
       assertThat(asked.status()).isEqualTo(1);
       assertThat(asked.out()).contains("may be lost").containsPattern("\nearth\\. +" + kept);
       Shell.interisland("salvage", drill.config("earth-3"), "--accept-loss").ok();
-      drill.lab().restart("earth-3"); assertThat(drill.outcome("earth-3", "kept.earth.")).isEqualTo("pending"); drill.lab().command("resume", "earth.", "--island=earth-3").ok(); assertThat(drill.outcome("earth-3", "kept.earth.")).isEqualTo("ok");
+      drill.lab().restart("earth-3");
+      assertThat(drill.outcome("earth-3", "kept.earth.")).isEqualTo("pending");
+      drill.lab().command("resume", "earth.", "--island=earth-3").ok();
+      assertThat(drill.outcome("earth-3", "kept.earth.")).isEqualTo("ok");
       assertThat(Serials.isNewer((int) drill.add("earth-3", "after.earth."), (int) lost)).isTrue();
 
       for (String node : List.of("earth-1", "earth-2")) {
@@ -223,7 +231,9 @@ class RestoreIT {
               assertThat(drill.outcome("tharsis-1", "n" + unasked.next() + ".earth."))
                   .isEqualTo("nxdomain"));
 
-      assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("pending"); drill.lab().resume("tharsis");drill.add("tharsis-1", "reborn.tharsis.");
+      assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("pending");
+      drill.lab().resume("tharsis");
+      drill.add("tharsis-1", "reborn.tharsis.");
       drill.awaitAlarm("earth-1", "new-epoch");
       adopt(drill, "earth", "tharsis");
       drill.await("earth-1", "reborn.tharsis.", "ok");

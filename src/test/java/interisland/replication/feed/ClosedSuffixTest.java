@@ -87,9 +87,10 @@ class ClosedSuffixTest {
 
   @Test
   void aResolversZoneAboveTellsNothingOfItAndTakesBackWhatItHad() {
-    sea.federation = sea.giving(".", "earth");
-    start();
-    var _ =
+    Name apex = Name.of("out.earth.");
+Name name = Name.of("db.camp.out.earth.");
+sea.federation = sea.giving("camp.out.earth", "earth");
+    start("earth."); var _ =
         earth.replica.state.add(
             new Outside(
                 earth.replica.state,
@@ -100,13 +101,13 @@ class ClosedSuffixTest {
     Server server = new Server("192.0.2.53", 53, null);
     earth.order(
         new OutsideCommand.Open(
-            new WayOut(Name.ROOT, server, Archipelago.BOUND_MS, 60, 100, List.of())));
-    Name name = Name.of("db.example.");
+            new WayOut(apex, server, Archipelago.BOUND_MS, 60, 100, List.of())));
+    sea.run(70_000);
     ask(name.toString());
     Rr address = new Rr(name, Type.A, 300, new byte[] {10, 0, 0, 1});
     earth.order(
         new OutsideCommand.Resolved(
-            Name.ROOT, name, new Verdict(Verdict.Kind.EXISTS, List.of(address), List.of())));
+            apex, name, new Verdict(Verdict.Kind.EXISTS, List.of(address), List.of())));
     sea.run(70_000);
     assertThat(status(mars, name.toString())).isEqualTo(Status.OK);
 
@@ -115,7 +116,7 @@ class ClosedSuffixTest {
     sea.run(70_000);
 
     assertThat(status(earth, name.toString())).isEqualTo(Status.OK);
-    assertThat(mars.zone(".").verdict(name)).isNull();
+    assertThat(mars.zone("out.earth").verdict(name)).isNull();
   }
 
   @Test

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.origin.suffixes.Resume;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
@@ -10,6 +9,7 @@ import interisland.external.resolver.Outside;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
+import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
@@ -94,7 +94,8 @@ class MovedResolverTest {
     luna.replica.state.found(luna.replica.state.epoch() + 1, sea.now());
     luna.replica.entry(
         () -> {
-          luna.feeds.restoring(); luna.suffixes.pause();
+          luna.feeds.restoring();
+          luna.suffixes.pause();
           luna.feeds.restored();
         });
     luna.order(new OutsideCommand.Preload(List.of(name)));

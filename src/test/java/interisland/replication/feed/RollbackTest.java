@@ -155,25 +155,25 @@ class RollbackTest {
   }
 
   /** Earth never knew Luna, so Luna shows its copy before it finds out. */
-@Test
-void soItDoesACopyThatItHadBegunToShow() {
-Archipelago sea = new Archipelago("earth-luna", "luna-mars");
-sea.found("mars", "luna.");
-sea.awaitEqual("luna", sea.found("luna"), sea.islands.get("mars"));
-sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
-Island earth = sea.found("earth");
-Island luna = sea.found("luna", "earth.");
-sea.awaitEqual("earth", earth, luna);
+  @Test
+  void soItDoesACopyThatItHadBegunToShow() {
+    Archipelago sea = new Archipelago("earth-luna", "luna-mars");
+    sea.found("mars", "luna.");
+    sea.awaitEqual("luna", sea.found("luna"), sea.islands.get("mars"));
+    sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
+    Island earth = sea.found("earth");
+    Island luna = sea.found("luna", "earth.");
+    sea.awaitEqual("earth", earth, luna);
 
-sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
-assertThat(sea.scheduler.runUntil(luna.suffixes::isResumeDue, 200_000)).isTrue();
-assertThat(luna.zone("earth").info().withheld()).isTrue();
+    sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
+    assertThat(sea.scheduler.runUntil(luna.suffixes::isResumeDue, 200_000)).isTrue();
+    assertThat(luna.zone("earth").info().withheld()).isTrue();
 
-sea.network.open = (_, _) -> true;
-sea.awaitEqual("earth", earth, luna);
-}
+    sea.network.open = (_, _) -> true;
+    sea.awaitEqual("earth", earth, luna);
+  }
 
-/** The rollback comes before any list has named the update. */
+  /** The rollback comes before any list has named the update. */
   @Test
   void aShortRollbackShowsAsAForkThoughTheSessionLasts(@TempDir Path folder) {
     Archipelago sea = new Archipelago("earth-luna");

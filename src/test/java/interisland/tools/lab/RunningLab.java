@@ -145,9 +145,11 @@ public final class RunningLab implements AutoCloseable {
   }
 
   /** Resumes every suffix of a restored island. */
-public void resume(String island) {command("resume", "--all", "--island=" + island).ok();}
+  public void resume(String island) {
+    command("resume", "--all", "--island=" + island).ok();
+  }
 
-private int port(String node) throws IOException {
+  private int port(String node) throws IOException {
     return endpoints().node(node).dnsAddress().getPort();
   }
 
