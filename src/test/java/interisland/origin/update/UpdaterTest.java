@@ -8,6 +8,7 @@ import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
+import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -142,7 +143,7 @@ class UpdaterTest {
     replica.entry(
         () -> {
           Draft draft = ledger.draft(EARTH);
-          add(bad).over(draft).apply();
+          draft.apply(new Delta(Serials.with(draft.soa(), 2), List.of(), add(bad).adds()));
           ledger.commit(draft);
         });
     apply(add(SECOND));
