@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -14,7 +13,6 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
-import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
@@ -42,20 +40,6 @@ class KnownBugsTest {
   private static final Name WWW = Name.of("www.earth.");
 
   private World world;
-
-  @Test
-  @KnownBug("K22")
-  void anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour() {
-    formAgainInABlackout();
-    assertThat(shownSerials()).as("K22").allMatch(serial -> Serials.isAtLeast(serial, 278));
-  }
-
-  @Test
-  @KnownBug("K12")
-  void anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour() {
-    formAgainInABlackout();
-    assertThat(apply(addresses(EARTH, "new", 1)).count()).as("K12").isZero();
-  }
 
   @Test
   @KnownBug("K76")
@@ -226,30 +210,6 @@ class KnownBugsTest {
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
-  }
-
-  /** Earth shows serial 278, loses its disk, and is formed from its zone file at serial 1. */
-  private void formAgainInABlackout() {
-    start(1);
-    raiseSerial(278);
-    world.space.cutOff("mars", true);
-    Machine node = machine("earth");
-    node.kill();
-    node.disk = new MemoryDisk();
-    Genesis old = node.site.genesis(world.federation());
-    node.site.found(
-        new Genesis(
-            "earth",
-            world.now(),
-            old.voters(),
-            old.federation(),
-            old.keys(),
-            old.zones(),
-            old.replicate(),
-            old.secret(),
-            old.ticketsPerAddress()),
-        List.of());
-    world.start().run(10_000);
   }
 
   private void raiseSerial(int serial) {

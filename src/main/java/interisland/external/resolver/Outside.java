@@ -1,9 +1,5 @@
 package interisland.external.resolver;
 
-import java.util.function.ToIntFunction;
-import interisland.origin.serial.SerialLimits;
-import interisland.origin.serial.Leaps;
-import interisland.origin.serial.OwnSerials;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -16,6 +12,8 @@ import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.resolver.OutsideZone.Rank;
 import interisland.external.xfr.MirroredTable;
 import interisland.federation.Federation;
+import interisland.origin.serial.Leaps;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.serve.NameResolver;
 import interisland.replication.partial.wire.Turn;
@@ -35,6 +33,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -131,7 +130,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   public void pass(Name apex, int serial) {
     OutsideZone zone = zones.get(apex);
     if (zone != null && !Serials.isNewer(zone.serial(), serial)) {
-      int leap = Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP);
+      int leap =
+          Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP);
       leaps.allow(zone.zone(), leap);
       zone.leap(leap);
       partials.changed(apex, List.of());
@@ -222,7 +222,12 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
 
   private void trim(Name apex) {
     OutsideZone zone = zones.get(apex);
-    for (int i = 0; i < TRIM_AT_ONCE && zone != null && !zone.isAtCeiling() && zone.size() > way(apex).maxNames(); i++) {
+    for (int i = 0;
+        i < TRIM_AT_ONCE
+            && zone != null
+            && !zone.isAtCeiling()
+            && zone.size() > way(apex).maxNames();
+        i++) {
       unused(apex, zone.heaviest());
     }
   }

@@ -1,6 +1,5 @@
 package interisland.external.resolver;
 
-import interisland.origin.serial.SerialLimits;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -10,6 +9,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.external.xfr.MirroredTable;
+import interisland.origin.serial.SerialLimits;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Head;

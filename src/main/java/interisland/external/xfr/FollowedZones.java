@@ -1,7 +1,5 @@
 package interisland.external.xfr;
 
-import interisland.origin.zones.LastUpdates;
-import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -13,6 +11,8 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
@@ -113,7 +113,6 @@ final class FollowedZones {
     return restored.get(apex) != null;
   }
 
-  
   boolean awaitsComparison(Name apex) {
     Zone zone = get(apex);
     return isRestored(apex) || (zone != null && zone.info().behind());

@@ -66,8 +66,8 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   private final MirroredTable<Name, Source> sources;
 
   /**
-   * The sources whose primary has gone back since they were last compared whole. Its
-   * serials may have been used again, for other records.
+   * The sources whose primary has gone back since they were last compared whole. Its serials may
+   * have been used again, for other records.
    */
   private final MirroredTable<Name, Boolean> doubted;
 

@@ -1,7 +1,5 @@
 package interisland.node.admin;
 
-import interisland.origin.serial.Headroom;
-import interisland.zone.Zone;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
@@ -19,10 +17,12 @@ import interisland.external.xfr.Upstream;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.Addresses;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.Headroom;
 import interisland.origin.zones.OwnZones;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
+import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

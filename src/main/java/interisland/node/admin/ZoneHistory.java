@@ -7,7 +7,6 @@ import interisland.zone.journal.Step;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
 record ZoneHistory(Orders orders, Ledger ledger, Name apex) {

@@ -1,13 +1,5 @@
 package interisland.node.admin;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashMap;
-import interisland.zone.file.Base;
-import interisland.origin.zones.LastUpdates;
-import interisland.origin.serial.Hold;
-import interisland.origin.serial.Headroom;
-import interisland.origin.serial.OwnSerials;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -22,10 +14,14 @@ import interisland.dns.ZonePattern;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.Headroom;
+import interisland.origin.serial.Hold;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
+import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.origin.zones.ZoneDifference;
@@ -36,6 +32,7 @@ import interisland.serve.http.Router;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.Base;
 import interisland.zone.file.ZoneText;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
@@ -46,14 +43,15 @@ import java.io.Writer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,12 +87,21 @@ public final class ZoneRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.post(
-        "/v1/admin/zones/add", this::add, "zone", "stale_after_s", "keep_serial", "hide", "base", "format");
-    router.post("/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "hidden", "base", "format");
-    router.post("/v1/admin/zones/set", this::set, "zone", "stale_after_s", "updates", "incremental");
+        "/v1/admin/zones/add",
+        this::add,
+        "zone",
+        "stale_after_s",
+        "keep_serial",
+        "hide",
+        "base",
+        "format");
+    router.post(
+        "/v1/admin/zones/load", this::load, "zone", "dry_run", "force", "hidden", "base", "format");
+    router.post(
+        "/v1/admin/zones/set", this::set, "zone", "stale_after_s", "updates", "incremental");
     router.post("/v1/admin/zones/remove", this::remove, "zone", "force");
     router.get("/v1/admin/zones/export", this::export, "zone");
-    
+
     router.post("/v1/admin/rewind", this::rewind, "patterns");
     router.get("/v1/admin/history", this::history, "zone", "after", "limit");
   }
@@ -168,7 +175,8 @@ public final class ZoneRoutes implements RouteGroup {
       orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
       if (last) {
         awaitBuilding(apex);
-        return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
+        return orders.give(
+            new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
       }
     }
   }
@@ -201,7 +209,10 @@ public final class ZoneRoutes implements RouteGroup {
         requireHidden(apex);
       }
       Optional<Delta> delta = ZoneDifference.between(held, file);
-      if (delta.isPresent() && !force && !dryRun && SerialGuard.isNumberedBy(island.state().island(), held)) {
+      if (delta.isPresent()
+          && !force
+          && !dryRun
+          && SerialGuard.isNumberedBy(island.state().island(), held)) {
         Optional<Base> lastUpdate = readHere(() -> lastUpdates.of(held));
         LastUpdates.requireSeen(held, lastUpdate, base, delta.get());
         ZoneDifference.requireNotOlder(held, file, delta.get());
@@ -219,16 +230,17 @@ public final class ZoneRoutes implements RouteGroup {
             "sign it with a serial above "
                 + Integer.toUnsignedString(Serials.of(requireNonNull(held.soa()))));
       }
-      
+
       Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
-          && attempt < LOAD_ATTEMPTS && hasChanged(held)) {
+          && attempt < LOAD_ATTEMPTS
+          && hasChanged(held)) {
         continue;
       } else if (refusal != null) {
         throw refusal;
       }
-      
+
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
       call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
       return;
@@ -287,7 +299,7 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void remove(Call call) throws IOException {
     Name apex = Orders.zone(call);
-    
+
     int serial = orders.give(new OwnZoneCommand.Remove(apex));
     call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
   }
@@ -328,7 +340,8 @@ public final class ZoneRoutes implements RouteGroup {
   /** An own zone that a restore holds back may be needed by its signer, or by its new origin. */
   private boolean isWantedThoughWithheld(Zone zone) {
     return isOwn(zone)
-        && (zone.info().barred() || readHere(() -> serials.hold(zone.apex()) == Hold.AWAITS_SIGNER));
+        && (zone.info().barred()
+            || readHere(() -> serials.hold(zone.apex()) == Hold.AWAITS_SIGNER));
   }
 
   private void rewind(Call call) throws IOException {

@@ -48,7 +48,8 @@ final class SerialsStep implements Step {
   public void amend(Format4 old, Island island) {
     long leaps = number(old.store().get(Keyspace.OWN_ZONES.key(LEAPS).toBytes()));
     FirstCeilings first = new FirstCeilings(island.state(), leaps);
-    Page.walk(old.store(), Keyspace.OWN_ZONES.key(ENDINGS).toBytes(), row -> ended(first, leaps, row));
+    Page.walk(
+        old.store(), Keyspace.OWN_ZONES.key(ENDINGS).toBytes(), row -> ended(first, leaps, row));
     for (Zone zone : old.zones().all()) {
       Rr soa = zone.soa();
       if (soa != null && zone.whole() && zone.info().origin().equals(old.island())) {

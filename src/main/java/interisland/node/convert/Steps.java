@@ -10,6 +10,7 @@ final class Steps {
           new LogStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //
+          new HidingStep(), //
           new RelayStep());
 
   private Steps() {}

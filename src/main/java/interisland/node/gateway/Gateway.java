@@ -1,7 +1,5 @@
 package interisland.node.gateway;
 
-import interisland.origin.serial.CeilingWatch;
-import interisland.origin.serial.OwnSerials;
 import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
@@ -24,6 +22,8 @@ import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Notifier;
 import interisland.external.xfr.Refresher;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.CeilingWatch;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.origin.update.Updater;
@@ -173,7 +173,7 @@ public final class Gateway {
                           state.timekeeper().whenSure(this::joinFence);
                           state.start();
                           island.partials().start();
-new CeilingWatch(island.ceilings(), identity.self().name()).start();
+                          new CeilingWatch(island.ceilings(), identity.self().name()).start();
                         }));
   }
 

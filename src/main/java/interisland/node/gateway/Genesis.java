@@ -1,8 +1,5 @@
 package interisland.node.gateway;
 
-import java.util.Optional;
-import interisland.origin.zones.LastUpdates;
-import interisland.origin.serial.Leaps;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -19,6 +16,8 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.origin.serial.Leaps;
+import interisland.origin.zones.LastUpdates;
 import interisland.replication.feed.Feeds;
 import interisland.replication.feed.SeedZone;
 import interisland.zone.Admission;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -131,7 +131,10 @@ public record Genesis(
           } else {
             Zones founded = made.state().zones().snapshot();
             LastUpdates files = new LastUpdates(store);
-            zones.forEach(zone -> files.added(requireNonNull(founded.get(zone.built().apex())), Optional.empty()));
+            zones.forEach(
+                zone ->
+                    files.added(
+                        requireNonNull(founded.get(zone.built().apex())), Optional.empty()));
           }
           orders.forEach(made.state()::applyAtFounding);
           made.state().finishEntry();

@@ -1,6 +1,5 @@
 package interisland.node.gateway;
 
-import interisland.origin.serial.Ceilings;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
@@ -8,6 +7,7 @@ import interisland.dtn.stream.StreamTransport;
 import interisland.external.resolver.Outside;
 import interisland.external.xfr.Upstream;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.Ceilings;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
@@ -49,7 +49,8 @@ public record Island(
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
     Ceilings ceilings = state.add(new Ceilings(state, ledger));
-    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, ceilings, upstream::follows));
+    UpdateSubject updates =
+        state.add(new UpdateSubject(state, ledger, ceilings, upstream::follows));
     state.add(feeds);
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
@@ -67,7 +68,7 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
     return new Island(
-        state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets, upstream,
-        outside, ownZones);
+        state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,
+        upstream, outside, ownZones);
   }
 }

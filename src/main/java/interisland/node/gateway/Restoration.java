@@ -1,7 +1,5 @@
 package interisland.node.gateway;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
@@ -12,22 +10,13 @@ import interisland.cluster.member.Founding;
 import interisland.cluster.member.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
-import interisland.dns.Serials;
 import interisland.federation.trust.Curves;
-import interisland.origin.serial.SerialGuard;
-import interisland.zone.Admission;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
-import interisland.zone.ZoneEditor;
-import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Carries an island on from an old checkpoint, in a new epoch. Every node of the new cluster needs
@@ -87,7 +76,8 @@ public record Restoration(
     Path checkpoint = Salvage.of(disk, salvager::machine, salvager);
     IslandState state = salvager.state();
     Map<Name, Integer> serials = new TreeMap<>();
-    RestoredZones.whole(state).forEach(zone -> serials.put(zone.apex(), RestoredZones.serial(zone)));
+    RestoredZones.whole(state)
+        .forEach(zone -> serials.put(zone.apex(), RestoredZones.serial(zone)));
     return new Salvaged(
         checkpoint,
         state.epoch(),
@@ -125,7 +115,7 @@ public record Restoration(
               made.partials().restored();
               made.tickets().restored();
               made.upstream().compareWhole();
-              
+
               state.finishEntry();
               state.checkpoint(folder).run();
               state.zones().snapshot().all().stream()

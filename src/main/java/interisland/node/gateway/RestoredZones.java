@@ -58,7 +58,8 @@ final class RestoredZones {
                       !SerialGuard.isNumberedBy(state.island(), zone)
                           || serials.hold(zone.apex()) != null;
                   made.ledger()
-                      .create(withSerial(zone, next), zone.info().withWithheld(waits), state.epoch());
+                      .create(
+                          withSerial(zone, next), zone.info().withWithheld(waits), state.epoch());
                   return new Renewed(zone.apex(), serial(zone), next);
                 })
             .toList();

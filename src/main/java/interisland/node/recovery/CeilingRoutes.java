@@ -71,7 +71,8 @@ public final class CeilingRoutes implements RouteGroup {
         int serial = Integer.parseUnsignedInt(pair.substring(split + 1));
         serials.put(Name.of(pair.substring(0, Math.max(0, split))), serial);
       } catch (NumberFormatException _) {
-        throw Refusal.invalid("give ZONE=N, with a serial from 0 to 4294967295, not '" + pair + "'");
+        throw Refusal.invalid(
+            "give ZONE=N, with a serial from 0 to 4294967295, not '" + pair + "'");
       }
     }
     return serials;
@@ -90,6 +91,7 @@ public final class CeilingRoutes implements RouteGroup {
   }
 
   private <T> T read(Supplier<T> reading) {
-    return Call.await(CompletableFuture.supplyAsync(reading, state.loop()), RecoveryRoutes.PATIENCE);
+    return Call.await(
+        CompletableFuture.supplyAsync(reading, state.loop()), RecoveryRoutes.PATIENCE);
   }
 }

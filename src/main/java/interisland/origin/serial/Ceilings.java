@@ -20,9 +20,10 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resets an island's ceilings. A serial may use a new ceiling only once every copy of the state that
- * could be restored has it: each member's folder, and the one backup that voids all earlier ones.
- * So a reset takes two steps, with a roll call of the members between them. The state loop owns it.
+ * Resets an island's ceilings. A serial may use a new ceiling only once every copy of the state
+ * that could be restored has it: each member's folder, and the one backup that voids all earlier
+ * ones. So a reset takes two steps, with a roll call of the members between them. The state loop
+ * owns it.
  */
 public final class Ceilings implements StateModule<CeilingCommand> {
   private final IslandState state;
@@ -124,7 +125,8 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     island.lead = now - state.time();
     island.unknown =
         island.unknown.reset(island.unknown.floor(), now, island.round, island.settled);
-    ApexSerials.forEach(store, (apex, record) -> reset(island, now, apex, record, wanted.get(apex)));
+    ApexSerials.forEach(
+        store, (apex, record) -> reset(island, now, apex, record, wanted.get(apex)));
   }
 
   private void reset(
@@ -198,7 +200,9 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   }
 
   private List<String> absent(IslandSerials island, long round) {
-    return members().stream().filter(node -> island.present.getOrDefault(node, 0L) < round).toList();
+    return members().stream()
+        .filter(node -> island.present.getOrDefault(node, 0L) < round)
+        .toList();
   }
 
   List<String> members() {

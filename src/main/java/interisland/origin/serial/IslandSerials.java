@@ -19,7 +19,9 @@ final class IslandSerials {
   enum Backups {
     NONE,
     TAKEN,
-    /** The state is fresh from the converter, so a life that kept no ceiling may have followed it. */
+    /**
+     * The state is fresh from the converter, so a life that kept no ceiling may have followed it.
+     */
     UNBOUNDED
   }
 
@@ -71,8 +73,8 @@ final class IslandSerials {
   }
 
   /**
-   * The time by which ceilings rise. It is mission time, kept close to elapsed time, so that a wrong
-   * clock moves no ceiling, and a restore that goes by a right one passes them all.
+   * The time by which ceilings rise. It is mission time, kept close to elapsed time, so that a
+   * wrong clock moves no ceiling, and a restore that goes by a right one passes them all.
    */
   long now(StateContext state) {
     long elapsed = state.elapsed() + shift;

@@ -1,7 +1,5 @@
 package interisland.origin.serial;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -17,14 +15,9 @@ import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

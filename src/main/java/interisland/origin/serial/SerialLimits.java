@@ -1,9 +1,9 @@
 package interisland.origin.serial;
 
-import interisland.zone.lookup.Overrides;
-import interisland.zone.Zone;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.zone.Zone;
+import interisland.zone.lookup.Overrides;
 
 /** Gives the {@link SerialLimit}s of own zones. Make one for each command. */
 public final class SerialLimits {

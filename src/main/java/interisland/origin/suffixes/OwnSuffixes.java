@@ -52,10 +52,10 @@ public final class OwnSuffixes implements StateModule<Resume> {
     /** Whether nothing has been opened since the restore. */
     boolean silent;
 
-    Switches closed = new Switches();
+    Switches closed = Switches.allOff();
 
     /** What the orders to resume have left out. */
-    Switches awaiting = new Switches();
+    Switches awaiting = Switches.allOff();
   }
 
   static final byte[] STATE = Keyspace.SUFFIXES.key(0).toBytes();
@@ -81,7 +81,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
           @Override
           public void replaced(Name apex) {
-            if (outdated.contains(apex) && ownZone(apex) == null) {current(apex);}
+            if (outdated.contains(apex) && ownZone(apex) == null) {
+              current(apex);
+            }
           }
         });
   }
@@ -151,7 +153,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** The suffixes, and the zones that were left out, which an order to resume can name. */
   public List<Name> awaiting() {
-    return Stream.concat(all().stream(), state.awaiting.turnedOn().stream())
+    return Stream.concat(all().stream(), state.awaiting.on().stream())
         .filter(name -> awaitsResume(name) && isOurs(name))
         .distinct()
         .sorted()
@@ -168,7 +170,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
     state.restored = true;
     state.paused = true;
     state.silent = true;
-    state.awaiting = new Switches();
+    state.awaiting = Switches.allOff();
     save();
     barZones();
   }
@@ -201,15 +203,17 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /** Undoes {@link #outdated}, for a zone that is known to be the latest. Only in a command. */
-public void current(Name apex) {
-if (outdated.remove(apex)) {
-replica.store().delete(outdatedKey(apex));
-save();
-if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
-}
-}
+  public void current(Name apex) {
+    if (outdated.remove(apex)) {
+      replica.store().delete(outdatedKey(apex));
+      save();
+      if (ownZone(apex) != null) {
+        replica.zones().bar(apex, bars(apex));
+      }
+    }
+  }
 
-/** Whether {@link #outdated} was called for this zone. */
+  /** Whether {@link #outdated} was called for this zone. */
   public boolean isOutdated(Name apex) {
     return outdated.contains(apex);
   }
@@ -256,14 +260,13 @@ if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
     outdateLostZones();
     Stream.of(awaiting(), except)
         .flatMap(List::stream)
-        .forEach(name -> state.awaiting.settings().put(name, true));
-    resumed.forEach(name -> state.awaiting.settings().put(name, false));
+        .forEach(name -> state.awaiting.put(name, true));
+    resumed.forEach(name -> state.awaiting.put(name, false));
     state.paused = false;
     state.silent = false;
     save();
     barZones();
   }
-
 
   @Override
   public void reload() {
@@ -294,8 +297,12 @@ if (ownZone(apex) != null) {replica.zones().bar(apex, bars(apex));}
 
   /** A zone that is lost before it is resumed may have been another island's for any time. */
   private void outdateLostZones() {
-    if (state.paused || !state.awaiting.turnedOn().isEmpty()) {
-      ownZones().map(Zone::apex).filter(apex -> awaitsResume(apex) && !isOurs(apex)).toList().forEach(this::outdated);
+    if (state.paused || !state.awaiting.on().isEmpty()) {
+      ownZones()
+          .map(Zone::apex)
+          .filter(apex -> awaitsResume(apex) && !isOurs(apex))
+          .toList()
+          .forEach(this::outdated);
     }
   }
 

@@ -1,14 +1,15 @@
 package interisland.origin.transfer;
 
 import interisland.dns.Name;
-import interisland.dns.Serials;
 import interisland.dns.access.Grant;
 import java.net.InetAddress;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 
-/** The secondaries that keep asking for steps across the wrap of serials. The state loop owns it. */
+/**
+ * The secondaries that keep asking for steps across the wrap of serials. The state loop owns it.
+ */
 final class ServedClients {
   private static final int MOST = 100_000;
   private static final int TRIES_ACROSS_THE_WRAP = 2;

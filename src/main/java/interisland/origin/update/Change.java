@@ -63,7 +63,6 @@ final class Change {
   private @Nullable Map<Name, Integer> vanishing;
   private Rr soa;
 
-  
   Change(Draft draft) {
     this.draft = draft;
     soa = draft.soa();

@@ -8,7 +8,6 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.time.MissionClock;
 import interisland.cluster.state.StateContext;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -84,7 +83,9 @@ final class Receipts {
   /**
    * Gives the request's first result, an rcode or a refusal, and applies it only if it has none. No
    * client resends on one TCP connection, so the same bytes on the first one's are a new update.
-   * Elsewhere they may be either: a client that makes one change twice in a second, with one message ID, signs the same bytes, and may send them at any time. So they get the first rcode only if that is still true.
+   * Elsewhere they may be either: a client that makes one change twice in a second, with one
+   * message ID, signs the same bytes, and may send them at any time. So they get the first rcode
+   * only if that is still true.
    */
   Object once(Stub stub, Supplier<Object> apply, IntPredicate stillTrue) {
     byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();
@@ -97,12 +98,12 @@ final class Receipts {
     if (connection != Updater.NO_CONNECTION && connection == stub.connection()) {
       return keep(key, stub, apply.get());
     }
-    
+
     Object first =
         in.remaining() == 0
             ? Rcode.NOERROR
             : Cbor.decode(in.raw(in.remaining()), Outcome.class).result();
-    if ( !(first instanceof Integer rcode) || stillTrue.test(rcode)) {
+    if (!(first instanceof Integer rcode) || stillTrue.test(rcode)) {
       return first;
     }
     return new Refusal(

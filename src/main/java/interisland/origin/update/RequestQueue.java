@@ -43,8 +43,8 @@ final class RequestQueue {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
 
   /**
-   * Requests that wait for a large transaction in one of their zones or for room for a jump, and those that follow one on
-   * its connection.
+   * Requests that wait for a large transaction in one of their zones or for room for a jump, and
+   * those that follow one on its connection.
    */
   private final Deque<Waiting> held = new ArrayDeque<>();
 
@@ -79,7 +79,8 @@ final class RequestQueue {
    *
    * @param ready must have ended before the request is proposed
    */
-  CompletableFuture<Object> submit(byte[] request, long weight, Set<Name> zones, long connection, CompletableFuture<?> ready) {
+  CompletableFuture<Object> submit(
+      byte[] request, long weight, Set<Name> zones, long connection, CompletableFuture<?> ready) {
     if (replica.log().diskNearlyFull()) {
       return CompletableFuture.failedFuture(diskFull());
     }
@@ -131,7 +132,8 @@ final class RequestQueue {
     if (busy != null && request.zones().contains(busy)) {
       heldZones.add(busy);
     }
-    if (request.ready().isDone() && Collections.disjoint(heldZones, request.zones())
+    if (request.ready().isDone()
+        && Collections.disjoint(heldZones, request.zones())
         && !heldConnections.contains(request.connection())) {
       return false;
     }

@@ -1,12 +1,5 @@
 package interisland.origin.update;
 
-import java.util.function.Function;
-import interisland.origin.zones.LastUpdates;
-import interisland.origin.serial.SerialLimits;
-import interisland.origin.serial.Headroom;
-import interisland.origin.serial.Ceilings;
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.ByteReader;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -14,9 +7,12 @@ import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.origin.serial.SerialGuard;
+import interisland.origin.serial.Ceilings;
+import interisland.origin.serial.Headroom;
+import interisland.origin.serial.SerialLimits;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateCommand.Requests;
+import interisland.origin.zones.LastUpdates;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -26,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Applies clients' updates through the ledger. The state loop owns it. */
@@ -39,13 +36,16 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final LastUpdates lastUpdates;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
-  public UpdateSubject(StateContext replica, Ledger ledger, Ceilings ceilings, Predicate<Name> followsPrimary) {
+  public UpdateSubject(
+      StateContext replica, Ledger ledger, Ceilings ceilings, Predicate<Name> followsPrimary) {
     headroom = new Headroom(ceilings);
     lastUpdates = new LastUpdates(replica.store());
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
-    staging = new Staging(replica, ledger, this::checkUpdatable, draft -> open(draft, new SerialLimits(replica)));
+    staging =
+        new Staging(
+            replica, ledger, this::checkUpdatable, draft -> open(draft, new SerialLimits(replica)));
     receipts = new Receipts(replica);
   }
 
@@ -182,7 +182,8 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   }
 
   private OpenZone open(Draft draft, SerialLimits limits) {
-    return new OpenZone(draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates);
+    return new OpenZone(
+        draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates);
   }
 
   private void checkUpdatable(Name apex) {

@@ -1,7 +1,5 @@
 package interisland.origin.update;
 
-import interisland.origin.update.Jumps.Jump;
-import interisland.origin.serial.Headroom;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
@@ -9,6 +7,8 @@ import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
+import interisland.origin.serial.Headroom;
+import interisland.origin.update.Jumps.Jump;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Zone;
 import interisland.zone.journal.Pieces;

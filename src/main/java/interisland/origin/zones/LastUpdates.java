@@ -54,7 +54,8 @@ public final class LastUpdates {
   }
 
   /** Refuses to change a zone by a file whose base is not its last update. Any thread may call. */
-  public static void requireSeen(Zone zone, Optional<Base> lastUpdate, @Nullable Base base, Delta load) {
+  public static void requireSeen(
+      Zone zone, Optional<Base> lastUpdate, @Nullable Base base, Delta load) {
     Base last = lastUpdate.orElse(null);
     // A replica cannot tell loads from updates, so its export names the version itself.
     if (last == null || last.equals(base) || versionOf(zone).equals(base)) {

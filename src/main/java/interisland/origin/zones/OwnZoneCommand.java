@@ -1,9 +1,9 @@
 package interisland.origin.zones;
 
-import interisland.zone.file.Base;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
+import interisland.zone.file.Base;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's changes to an island's own zones. Each gives the zone's serial afterwards. */
@@ -24,7 +24,9 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
    *
    * @param base that of its file, if it has one
    */
-  record Install(Name apex, long upload, int parts, long staleAfterMs, boolean keepSerial, @Nullable Base base) implements OwnZoneCommand {}
+  record Install(
+      Name apex, long upload, int parts, long staleAfterMs, boolean keepSerial, @Nullable Base base)
+      implements OwnZoneCommand {}
 
   /** The leader's: drops an upload, unless it has grown since. */
   record Abandon(Name apex, long upload, int parts) implements OwnZoneCommand {}

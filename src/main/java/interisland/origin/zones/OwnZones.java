@@ -1,9 +1,5 @@
 package interisland.origin.zones;
 
-import java.util.Optional;
-import interisland.zone.file.Base;
-import interisland.origin.serial.Numbering;
-import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -16,6 +12,8 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
+import interisland.origin.serial.Numbering;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.zones.Uploads.Upload;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -23,6 +21,7 @@ import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -101,7 +100,6 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   @Override
   public Object apply(OwnZoneCommand command) {
     return switch (command) {
-      
       case OwnZoneCommand.Part part -> add(part);
       case OwnZoneCommand.Install install -> install(install);
       case OwnZoneCommand.Abandon abandon -> abandon(abandon);

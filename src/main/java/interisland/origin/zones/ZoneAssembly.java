@@ -1,9 +1,9 @@
 package interisland.origin.zones;
 
-import interisland.origin.serial.Numbering;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Serials;
+import interisland.origin.serial.Numbering;
 import interisland.zone.ZoneEditor;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Ledger;

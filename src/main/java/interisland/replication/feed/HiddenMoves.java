@@ -1,12 +1,12 @@
 package interisland.replication.feed;
 
-import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;

@@ -1,8 +1,8 @@
 package interisland.replication.feed;
 
-import interisland.origin.serial.OwnSerials;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;

@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
-import interisland.origin.serial.OwnSerials;
 import interisland.dns.Name;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Claim;

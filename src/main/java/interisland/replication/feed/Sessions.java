@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
-import interisland.origin.serial.Leaps;
 import interisland.dtn.stream.Transport;
+import interisland.origin.serial.Leaps;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;

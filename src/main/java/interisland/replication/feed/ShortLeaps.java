@@ -1,17 +1,13 @@
 package interisland.replication.feed;
 
-import interisland.origin.serial.Leaps;
 import static java.util.Objects.requireNonNull;
 
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.origin.serial.SerialGuard;
+import interisland.origin.serial.Leaps;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
-import interisland.zone.Admission;
 import interisland.zone.Zone;
-import interisland.zone.journal.Draft;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -64,7 +60,9 @@ final class ShortLeaps {
   private static void pass(Context context, Registry registry, Name apex, long epoch, int told) {
     Zone zone = context.zone(apex);
     boolean holdsSuffix = context.island().equals(registry.topology().owner(apex));
-    if (zone == null ? holdsSuffix : zone.whole() && zone.info().origin().equals(context.island())) {
+    if (zone == null
+        ? holdsSuffix
+        : zone.whole() && zone.info().origin().equals(context.island())) {
       // A zone's new origin goes on from the serial that it was left at.
       boolean left = !holdsSuffix && Serials.isNewer(serial(requireNonNull(zone)), told);
       boolean mayLeap = !left && !registry.settings.chosenSerials.contains(apex);

@@ -1,7 +1,5 @@
 package interisland.replication.partial;
 
-import interisland.origin.serial.SerialLimits;
-import interisland.origin.serial.Leaps;
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
@@ -10,6 +8,8 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
+import interisland.origin.serial.Leaps;
+import interisland.origin.serial.SerialLimits;
 import interisland.replication.feed.FeedListener;
 import interisland.replication.feed.Feeds;
 import interisland.replication.partial.ask.Arrival;
@@ -128,7 +128,6 @@ public final class Partials implements StateModule<PartialCommand> {
 
   public Partials(StateContext replica, Ledger ledger, Transport transport, ZoneLists lists) {
     this.replica = replica;
-
     expectations = new Expectations(replica, transport);
     this.lists = lists;
     holdings = new Holdings(replica.store());

@@ -1,12 +1,11 @@
 package interisland.tools.cli;
 
-import java.util.stream.Collectors;
-import interisland.node.recovery.CeilingRoutes;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.node.recovery.BackupFile;
+import interisland.node.recovery.CeilingRoutes;
 import interisland.node.recovery.RecoveryRoutes;
 import interisland.tools.client.ApiClient;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +39,8 @@ final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--supersede",
-      description = "Give every zone's serials new room, and declare all earlier backups void. Every gateway must run.")
+      description =
+          "Give every zone's serials new room, and declare all earlier backups void. Every gateway must run.")
   private boolean supersede;
 
   @Option(
@@ -54,7 +55,10 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if ((check && supersede) || (!serials.isEmpty() && !supersede)) {
-      throw Refusal.invalid(supersede ? "--check takes no backup, so it cannot supersede" : "--serial needs --supersede");
+      throw Refusal.invalid(
+          supersede
+              ? "--check takes no backup, so it cannot supersede"
+              : "--serial needs --supersede");
     }
     BackupFile.Label label = check ? BackupFile.check(file) : take();
     Map<String, Object> result = new LinkedHashMap<>();
@@ -70,14 +74,23 @@ final class BackupCommand implements Callable<Integer> {
         result,
         () ->
             "%s is a sound backup of %s as of %s (%,d bytes).\nIt holds the island's private keys.%s"
-                .formatted(file, label.island(), result.get("taken_at"), bytes, supersede ? "\nAll earlier backups are void: a restore from one could show older serials." : ""));
+                .formatted(
+                    file,
+                    label.island(),
+                    result.get("taken_at"),
+                    bytes,
+                    supersede
+                        ? "\nAll earlier backups are void: a restore from one could show older serials."
+                        : ""));
     return 0;
   }
 
   private long beginSuperseding(ApiClient island) throws IOException {
     output.note("Giving every gateway the new ceilings");
     String wanted =
-        serials.entrySet().stream().map(each -> each.getKey() + "=" + each.getValue()).collect(Collectors.joining(","));
+        serials.entrySet().stream()
+            .map(each -> each.getKey() + "=" + each.getValue())
+            .collect(Collectors.joining(","));
     String path = Order.path(CeilingRoutes.SUPERSEDE, "serials", wanted.isEmpty() ? null : wanted);
     return island.post(path, new byte[0]).body().path("round").asLong();
   }

@@ -1,9 +1,9 @@
 package interisland.tools.cli;
 
-import interisland.origin.serial.Leaps;
 import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
+import interisland.origin.serial.Leaps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

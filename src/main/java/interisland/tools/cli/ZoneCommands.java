@@ -1,25 +1,22 @@
 package interisland.tools.cli;
 
-import java.util.List;
-import java.util.ArrayList;
-import interisland.zone.file.Base;
 import interisland.dns.Name;
-import interisland.node.admin.ZoneRoutes;
 import interisland.node.admin.ZoneUpload;
 import interisland.serve.http.Call;
-import interisland.tools.client.ApiClient;
 import interisland.tools.client.Wording;
 import interisland.zone.Zone;
+import interisland.zone.file.Base;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneText;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -112,7 +109,8 @@ final class ZoneCommands {
           keepSerial,
           "hide",
           text.hidden() ? true : null,
- "base", text.base());
+          "base",
+          text.base());
     }
 
     @Override
@@ -140,7 +138,8 @@ final class ZoneCommands {
     @Option(
         names = "--base",
         paramLabel = "BASE",
-        description = "For a file that has lost its export's comment, as by signing: the base in that comment.")
+        description =
+            "For a file that has lost its export's comment, as by signing: the base in that comment.")
     private @Nullable String base;
 
     @Override
@@ -153,7 +152,10 @@ final class ZoneCommands {
           dryRun,
           "force",
           force,
-          "hidden", text.hidden() ? true : null, "base", base == null ? text.base() : Base.parse(base));
+          "hidden",
+          text.hidden() ? true : null,
+          "base",
+          base == null ? text.base() : Base.parse(base));
     }
 
     @Override
@@ -186,7 +188,10 @@ final class ZoneCommands {
     }
   }
 
-  @Command(name = "set", description = "Set a zone's staleness bound, whether it takes updates, or how secondaries get it.")
+  @Command(
+      name = "set",
+      description =
+          "Set a zone's staleness bound, whether it takes updates, or how secondaries get it.")
   static final class Settings extends Order {
     @Parameters(paramLabel = "ZONE", description = "One of the island's own.")
     private String zone = "";
@@ -201,17 +206,28 @@ final class ZoneCommands {
     @Option(
         names = "--updates",
         negatable = true,
-        description = "With --no-updates the zone is kept in files alone: it refuses updates, and any file may be loaded.")
+        description =
+            "With --no-updates the zone is kept in files alone: it refuses updates, and any file may be loaded.")
     private @Nullable Boolean updates;
 
     @Option(
         names = "--incremental",
-        description = "Send secondaries steps again. Give it once each has taken the whole zone since the restore.")
+        description =
+            "Send secondaries steps again. Give it once each has taken the whole zone since the restore.")
     private boolean incremental;
 
     @Override
     JsonNode send() throws IOException {
-      return post("zones/set", "zone", zone, "stale_after_s", bound, "updates", updates, "incremental", incremental ? true : null);
+      return post(
+          "zones/set",
+          "zone",
+          zone,
+          "stale_after_s",
+          bound,
+          "updates",
+          updates,
+          "incremental",
+          incremental ? true : null);
     }
 
     @Override
@@ -221,7 +237,11 @@ final class ZoneCommands {
         lines.add("Copies of %s are stale after %s.".formatted(zone, Wording.span((double) bound)));
       }
       if (updates != null) {
-        lines.add(zone + (updates ? " takes updates." : " refuses updates, and any file may be loaded into it."));
+        lines.add(
+            zone
+                + (updates
+                    ? " takes updates."
+                    : " refuses updates, and any file may be loaded into it."));
       }
       if (incremental) {
         lines.add("Secondaries may get " + zone + " in steps.");

@@ -1,16 +1,16 @@
 package interisland.zone.file;
 
-import interisland.base.health.Refusal;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ final class Entries {
 
   /** A comment that an export wrote, after an editor may have changed its spacing or its case. */
   private static final Pattern MARK =
-      Pattern.compile("interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*))", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*))", Pattern.CASE_INSENSITIVE);
 
   private static final int MAX_MARK_BYTES = 200;
 
@@ -123,7 +124,8 @@ final class Entries {
         bases.add(base);
       }
     } catch (Refusal damaged) {
-      throw new IOException(damaged.getMessage() + "; put the comment back as it was, or delete it", damaged);
+      throw new IOException(
+          damaged.getMessage() + "; put the comment back as it was, or delete it", damaged);
     }
   }
 

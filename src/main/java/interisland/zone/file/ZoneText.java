@@ -1,7 +1,7 @@
 package interisland.zone.file;
 
-import org.jspecify.annotations.Nullable;
 import interisland.zone.Zone;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a zone file says.

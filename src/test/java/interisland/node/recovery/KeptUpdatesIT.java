@@ -199,6 +199,7 @@ class KeptUpdatesIT {
     drill.kill("earth-1");
     Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
     drill.lab().restart("earth-1");
+    drill.lab().resume("earth");
   }
 
   private static Path farm(Drill drill, int serial, String... records) throws IOException {

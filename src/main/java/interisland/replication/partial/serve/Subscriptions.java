@@ -1,6 +1,5 @@
 package interisland.replication.partial.serve;
 
-import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -9,6 +8,7 @@ import interisland.base.store.Store;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.replication.partial.serve.Watches.Range;
 import interisland.replication.partial.serve.Watches.State;

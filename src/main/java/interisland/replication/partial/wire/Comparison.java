@@ -1,11 +1,11 @@
 package interisland.replication.partial.wire;
 
-import interisland.origin.serial.OwnSerials;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.origin.serial.OwnSerials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
