@@ -23,11 +23,10 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.origin.serial.ReusedSerials;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.AdoptionLoss;
 import interisland.replication.feed.FeedCommand;
@@ -345,6 +344,7 @@ class EarlierLifeTest {
 
     assertThat(alarms("mars")).contains("new-epoch");
     assertThat(serial("earth")).isEqualTo(Integer.MAX_VALUE + 1000);
+    order("earth", new OwnZoneCommand.AllowSteps(EARTH));
     assertThat(isReused(serial("earth"))).isFalse();
   }
 
@@ -361,6 +361,7 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::start);
     world.run(120_000);
 
+    order("earth", new OwnZoneCommand.AllowSteps(EARTH));
     assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
     assertThat(isReused(reached + 1)).isFalse();
     assertThat(serial("earth")).isEqualTo(100_001_280);
@@ -371,15 +372,15 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     Path backup = backUp();
     assertThat(setSerial(1280)).isNull();
-    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.NONE);
+    assertThat(isReused(1280)).isFalse();
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
-    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+    assertThat(isReused(1280)).isTrue();
   }
 
-  private ReusedSerials.Reuse reuseOf(int serial) {
+  private boolean isReused(Name apex, int serial) {
     var earth = gateway("earth").island();
-    return new Endings(earth.state(), earth.ledger()).reuseOf(EARTH, serial);
+    return new OwnSerials(earth.state(), earth.ledger()).isReused(apex, serial);
   }
 
   @Test
@@ -388,8 +389,7 @@ class EarlierLifeTest {
     Site earth = world.site("earth");
     earth.restore(backUp(), earth.machines(), 1000, Map.of(EARTH, 300));
     world.run(40_000);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), EARTH, 305))
-        .isEqualTo(ReusedSerials.Reuse.POSSIBLE);
+    assertThat(isReused(EARTH, 305)).isTrue();
   }
 
   @ParameterizedTest
@@ -400,8 +400,7 @@ class EarlierLifeTest {
       restore(backUp());
     }
     add(SHOP, 1, true);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 3))
-        .isEqualTo(restored ? ReusedSerials.Reuse.POSSIBLE : ReusedSerials.Reuse.NONE);
+    assertThat(isReused(SHOP, 3)).isEqualTo(restored);
   }
 
   @Test
@@ -411,9 +410,8 @@ class EarlierLifeTest {
       add(SHOP, serial, true);
       order("earth", new OwnZoneCommand.Remove(SHOP));
     }
-    var store = gateway("earth").island().state().store();
-    assertThat(ReusedSerials.of(store, SHOP, 50)).isEqualTo(ReusedSerials.Reuse.KNOWN);
-    assertThat(ReusedSerials.of(store, SHOP, 51)).isEqualTo(ReusedSerials.Reuse.NONE);
+    assertThat(isReused(SHOP, 50)).isTrue();
+    assertThat(isReused(SHOP, 51)).isFalse();
   }
 
   @Test
@@ -432,7 +430,7 @@ class EarlierLifeTest {
     follow(EARTH);
     restore(backUp());
     order("earth", new UpstreamCommand.Rewind(ALL));
-    assertThat(reuseOf(280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+    assertThat(isReused(280)).isTrue();
 
     order("earth", new UpstreamCommand.Unfollow(EARTH, false));
     world.run(1000);
@@ -600,8 +598,7 @@ class EarlierLifeTest {
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 5050))
-        .isEqualTo(ReusedSerials.Reuse.KNOWN);
+    assertThat(isReused(SHOP, 5050)).isTrue();
   }
 
   @ParameterizedTest
@@ -876,7 +873,7 @@ class EarlierLifeTest {
   }
 
   private boolean isReused(int serial) {
-    return ReusedSerials.has(gateway("earth").island().state().store(), EARTH, serial);
+    return isReused(EARTH, serial);
   }
 
   private void ask(String island) {

@@ -31,6 +31,13 @@ final class Histories {
   /** Hears when a node has applied a transaction. */
   BiConsumer<Site, ZoneModel> applied = (_, _) -> {};
 
+  /** Judges a refusal that blames a ceiling. */
+  interface CeilingRule {
+    boolean test(Site site, Refusal refusal, Transaction refused);
+  }
+
+  CeilingRule mayMeetCeiling = (_, _, _) -> false;
+
   final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
   private final World world;
@@ -75,6 +82,7 @@ final class Histories {
               refusal == null
                   || refusal.reason() == Refusal.Reason.UNAVAILABLE
                   || refusal.reason() == Refusal.Reason.DISK_FULL
+                  || mayMeetCeiling.test(machine.site, refusal, batch.get(result.count()))
                   || (result.count() == good && batch.size() > good),
               Invariant.PROGRESS,
               () -> machine + " refused a valid update: " + refusal);

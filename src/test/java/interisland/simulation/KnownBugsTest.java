@@ -6,7 +6,6 @@ import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
@@ -14,7 +13,6 @@ import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -147,22 +145,6 @@ class KnownBugsTest {
     assertThat(status("mars", name))
         .as("removed-before-the-move")
         .isIn(Answer.Status.OK, Answer.Status.MISS);
-  }
-
-  @Test
-  @KnownBug("K23")
-  void aRestoreShowsNoOlderSerialBeforeItHearsANeighbour() {
-    start(1);
-    Path backup = backUp();
-    long backedUpAt = world.now();
-    int shown = 500_000_000;
-    raiseSerial(shown);
-
-    world.space.cutOff("mars", true);
-    Site earth = world.site("earth");
-    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
-    world.run(40_000);
-    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
   }
 
   /** The one peer that runs cannot outvote it. */

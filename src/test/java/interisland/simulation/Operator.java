@@ -2,9 +2,11 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
+import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.plan.Contact;
@@ -12,6 +14,7 @@ import interisland.federation.trust.CheapCurves;
 import interisland.federation.trust.PartyKey;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Restoration;
+import interisland.origin.serial.CeilingCommand;
 import interisland.origin.serial.Rewind;
 import interisland.replication.feed.FeedCommand;
 import interisland.replication.feed.FeedStatus;
@@ -21,6 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +48,7 @@ final class Operator {
     this.trial = trial;
     world = trial.world;
     world.outside.repeat(700, this::adopt);
+    world.outside.repeat(4300, this::answerCeilings);
   }
 
   void changeSubscription(Machine through) {
@@ -122,6 +129,46 @@ final class Operator {
   }
 
   void backUp(Machine machine, Runnable done) {
+    give(machine, new CeilingCommand.BackingUp(), _ -> save(machine, done));
+  }
+
+  /** The steps of `backup --supersede`. A fault may end it at any of them. */
+  void supersede(Machine machine, SortedMap<Name, Integer> serials) {
+    trial.referee.note(machine + " supersedes its backups, for " + serials);
+    trial.givenSerials.superseding(machine.site);
+    give(
+        machine,
+        new CeilingCommand.Supersede(serials),
+        round ->
+            world.outside.schedule(
+                300,
+                () -> {
+                  if (machine.serves()) {
+                    save(
+                        machine,
+                        () -> give(machine, new CeilingCommand.Superseded(round), _ -> {}));
+                  }
+                }));
+  }
+
+  private void give(Machine machine, CeilingCommand command, Consumer<Long> then) {
+    trial.referee.expect(machine, machine.gateway().island().state().propose(command), then);
+  }
+
+  /** Slowly, so that an island is often restored twice from one backup. */
+  private void answerCeilings() {
+    for (Site site : world.sites()) {
+      site.leader()
+          .filter(Machine::serves)
+          .filter(
+              leader ->
+                  leader.alarms().active().stream()
+                      .anyMatch(alarm -> alarm.kind().equals("serial-ceiling")))
+          .ifPresent(leader -> supersede(leader, new TreeMap<>()));
+    }
+  }
+
+  private void save(Machine machine, Runnable done) {
     Set<String> tickets = trial.hosts(machine.site).holders.kept();
     trial.referee.expect(
         machine,
@@ -130,7 +177,7 @@ final class Operator {
           try (pinned) {
             var taken =
                 new Bars.Place(machine.gateway().island().state().epoch(), pinned.position());
-            backups.put(machine.site, new Backup(copy(pinned.folder()), taken, tickets));
+            backups.merge(machine.site, new Backup(copy(pinned.folder()), taken, tickets), (one, other) -> one.taken.compareTo(other.taken) > 0 ? one : other);
             trial.referee.note(machine + " is backed up");
             done.run();
           }
@@ -171,10 +218,8 @@ final class Operator {
   private void restore(Site site, Backup backup, List<Machine> onto) {
     trial.referee.note(site.name() + " is restored onto " + onto);
     trial.hosts(site).bars.restored(backup.taken);
-    for (Restoration.Renewed renewed :
-        site.restoreClosed(
-                backup.checkpoint, onto, Restoration.leapAfter(++restores * World.HOUR), Map.of())
-            .zones()) {
+    restores++;
+    for (Restoration.Renewed renewed : renew(site, backup, onto)) {
       if (trial.layout.model.has(renewed.apex())) {
         ZoneModel zone = trial.layout.model.zone(renewed.apex());
         zone.restore(
@@ -189,10 +234,27 @@ final class Operator {
     trial.requests.namesMayGo = true;
   }
 
+  private List<Restoration.Renewed> renew(Site site, Backup backup, List<Machine> onto) {
+    try {
+      List<Restoration.Renewed> renewed =
+          site.restoreClosed(backup.checkpoint, onto, 0, Map.of()).zones();
+      trial.givenSerials.restored(site, backup.taken, renewed);
+      return renewed;
+    } catch (Refusal refusal) {
+      trial.referee.require(
+          refusal.getMessage().contains("half the range"),
+          Invariant.PROGRESS,
+          () -> site.name() + " cannot be restored: " + refusal.getMessage());
+      trial.givenSerials.restoredWithoutCeilings(site);
+      int leap = 100_000_000 + restores * 360_000;
+      return site.restoreClosed(backup.checkpoint, onto, leap, Map.of()).zones();
+    }
+  }
+
   /**
-   * Adopts each new epoch that an island says is on offer. The workload's jumps of serials outrun a
-   * restore's leap, so it also accepts a serial that has come round to be older. {@link Bars} sees
-   * that there was cause.
+   * Adopts each new epoch that an island says is on offer. The workload's jumps take serials round
+   * the circle, so it also accepts a serial that has come round to be older. {@link Bars} sees that
+   * there was cause.
    */
   private void adopt() {
     for (Site site : restores == 0 ? List.<Site>of() : world.sites()) {

@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -64,7 +63,6 @@ class TakeoverTest {
 
   /** The time that was lost held the same order, and a version that Mars heard of. */
   @Test
-  @KnownBug("signed-zone-does-not-leap")
   void aSignedZoneThatIsTakenOverAgainShowsNoOlderSerial() {
     String signature = "shop.earth. 60 IN RRSIG SOA 13 2 60 9 1 1 shop.earth. ";
     copy(signature + "AQNR");
@@ -87,7 +85,6 @@ class TakeoverTest {
     int serial = serial();
     boolean withheld = gateway().fence().latest().zones().get(SHOP).info().withheld();
     assertThat(withheld ? List.<Integer>of() : List.of(serial))
-        .as("signed-zone-does-not-leap")
         .allMatch(shown -> Serials.isAtLeast(shown, 6));
   }
 

@@ -46,6 +46,7 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
+  final GivenSerials givenSerials;
   final Resumption resumption;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
@@ -64,6 +65,8 @@ final class Trial {
     histories = new Histories(world, layout, referee);
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
+    givenSerials = new GivenSerials(referee);
+    histories.mayMeetCeiling = givenSerials::mayRefuse;
     operator = new Operator(this);
     resumption = new Resumption(this);
     this.seed = seed;
@@ -83,7 +86,8 @@ final class Trial {
         List.<Supplier<Story>>of(
             () -> new Move(sideZones),
             () -> new Hiding(sideZones),
-            () -> new Catalog(sideZones, servers))) {
+            () -> new Catalog(sideZones, servers),
+            () -> new Filing(this, sideZones))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());
       }
@@ -94,6 +98,7 @@ final class Trial {
             machine.gateway().callOut(servers.dialer(machine.site));
           }
           histories.watch(machine);
+          givenSerials.watch(machine);
           hosts(machine.site).bars.watch(machine);
         };
     histories.saved =

@@ -50,7 +50,7 @@ public final class UpstreamRoutes implements RouteGroup {
     this.island = island;
     this.access = access;
     this.orders = new Orders(island.state(), views);
-    headroom = new Headroom(island.ceilings());
+    headroom = new Headroom(island.state(), island.ledger());
   }
 
   @Override

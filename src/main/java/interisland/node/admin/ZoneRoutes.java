@@ -81,7 +81,7 @@ public final class ZoneRoutes implements RouteGroup {
     this.orders = new Orders(island.state(), views);
     serials = new OwnSerials(island.state(), island.ledger());
     lastUpdates = new LastUpdates(island.state().store());
-    headroom = new Headroom(island.ceilings());
+    headroom = new Headroom(island.state(), island.ledger());
   }
 
   @Override

@@ -49,8 +49,7 @@ public record Island(
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
     Ceilings ceilings = state.add(new Ceilings(state, ledger));
-    UpdateSubject updates =
-        state.add(new UpdateSubject(state, ledger, ceilings, upstream::follows));
+    UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));

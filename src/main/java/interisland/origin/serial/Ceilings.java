@@ -1,7 +1,5 @@
 package interisland.origin.serial;
 
-import static interisland.origin.serial.OwnSerials.serialOf;
-
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
@@ -10,7 +8,6 @@ import interisland.cluster.log.Member;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
-import interisland.dns.Serials;
 import interisland.origin.serial.IslandSerials.Backups;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -29,12 +26,14 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   private final IslandState state;
   private final Store store;
   private final OwnSerials serials;
+  private final Headroom headroom;
   private Runnable changed = () -> {};
 
   public Ceilings(IslandState state, Ledger ledger) {
     this.state = state;
     store = state.store();
     serials = new OwnSerials(state, ledger);
+    headroom = new Headroom(state, ledger);
   }
 
   @Override
@@ -87,7 +86,7 @@ public final class Ceilings implements StateModule<CeilingCommand> {
         }
       }
       case CeilingCommand.Raise(Name apex, int serial) -> {
-        if (mayRaise(island, apex, serial)) {
+        if (headroom.isShort(apex, serial)) {
           island.pending = ++island.round;
           reset(island, island.now(state), apex, ApexSerials.read(store, apex), serial);
         }
@@ -131,8 +130,8 @@ public final class Ceilings implements StateModule<CeilingCommand> {
 
   private void reset(
       IslandSerials island, long now, Name apex, ApexSerials record, @Nullable Integer wanted) {
-    Line line = lineAt(apex, record);
-    OptionalInt last = lastSerial(apex);
+    Line line = serials.lineAt(apex, record);
+    OptionalInt last = serials.serialAt(apex);
     if (line == null || last.isEmpty()) {
       return;
     }
@@ -144,32 +143,11 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   }
 
   private void requireKnown(Name apex) {
-    if (lineAt(apex, ApexSerials.read(store, apex)) == null) {
+    if (serials.lineAt(apex, ApexSerials.read(store, apex)) == null) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           "a serial is given for %s, which has no ceiling at %s".formatted(apex, state.island()));
     }
-  }
-
-  private @Nullable Line lineAt(Name apex, ApexSerials record) {
-    Zone zone = serials.own(apex);
-    return zone != null ? serials.lineOf(zone, record) : serials.lineOfVacant(apex, record);
-  }
-
-  private OptionalInt lastSerial(Name apex) {
-    Zone zone = serials.own(apex);
-    return zone != null ? OptionalInt.of(serialOf(zone)) : serials.lastSerial(apex);
-  }
-
-  /** Whether the island has no backup, and this serial would leave the apex short of room. */
-  boolean mayRaise(IslandSerials island, Name apex, int serial) {
-    Line line = island.backups == Backups.NONE ? lineAt(apex, ApexSerials.read(store, apex)) : null;
-    OptionalInt last = line == null ? OptionalInt.empty() : lastSerial(apex);
-    return line != null
-        && last.isPresent()
-        && Serials.isAtLeast(serial, last.getAsInt())
-        && line.height(last.getAsInt()) + Line.distance(last.getAsInt(), serial)
-            > line.limit(island.now(state), island.settled) - CeilingWatch.LEAST_ROOM;
   }
 
   /** Whether a backup needs a {@link CeilingCommand.BackingUp} first. */

@@ -2,8 +2,11 @@ package interisland.origin.serial;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import interisland.cluster.state.IslandState;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.zone.journal.Ledger;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes room for a serial's jump at an island that has no backup. Any thread may call. */
@@ -11,12 +14,12 @@ public final class Headroom {
   private static final long POLL_MS = 10;
   private static final int MOST_POLLS = 300;
 
-  private final Ceilings ceilings;
-  private final IslandState state;
+  private final StateContext state;
+  private final OwnSerials serials;
 
-  public Headroom(Ceilings ceilings) {
-    this.ceilings = ceilings;
-    state = ceilings.state();
+  public Headroom(StateContext state, Ledger ledger) {
+    this.state = state;
+    serials = new OwnSerials(state, ledger);
   }
 
   /**
@@ -30,7 +33,7 @@ public final class Headroom {
   }
 
   private CompletableFuture<Boolean> raise(Name apex, int serial) {
-    if (!ceilings.mayRaise(IslandSerials.read(state), apex, serial)) {
+    if (!isShort(apex, serial)) {
       return completedFuture(false);
     }
     CompletableFuture<Boolean> settled = new CompletableFuture<>();
@@ -38,6 +41,19 @@ public final class Headroom {
         .propose(new CeilingCommand.Raise(apex, serial))
         .thenAcceptAsync(round -> poll(round, MOST_POLLS, settled), state.loop())
         .thenCompose(_ -> settled);
+  }
+
+  /** Whether the island has no backup, and this serial would leave the apex short of room. */
+  boolean isShort(Name apex, int serial) {
+    IslandSerials island = IslandSerials.read(state);
+    Line line = serials.lineAt(apex, ApexSerials.read(state.store(), apex));
+    OptionalInt last = serials.serialAt(apex);
+    return island.backups == IslandSerials.Backups.NONE
+        && line != null
+        && last.isPresent()
+        && Serials.isAtLeast(serial, last.getAsInt())
+        && line.height(last.getAsInt()) + Line.distance(last.getAsInt(), serial)
+            > line.limit(island.now(state), island.settled) - CeilingWatch.LEAST_ROOM;
   }
 
   private void poll(long round, int left, CompletableFuture<Boolean> settled) {

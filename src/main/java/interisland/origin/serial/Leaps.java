@@ -53,8 +53,7 @@ public final class Leaps {
         store,
         (apex, record) -> {
           Zone zone = serials.own(apex);
-          OptionalInt last =
-              zone != null ? OptionalInt.of(serialOf(zone)) : serials.lastSerial(apex);
+          OptionalInt last = serials.serialAt(apex);
           Line line = record.line;
           if (zone == null && record.ending != null) {
             Reached reached = new Reached(last.orElseThrow(), serials.lastEpoch(apex, record));

@@ -290,9 +290,8 @@ public final class OwnSerials {
   public Ceiling handOver(Name apex) {
     IslandSerials island = IslandSerials.read(state);
     ApexSerials record = ApexSerials.read(store, apex);
-    Zone zone = own(apex);
-    int serial = zone != null ? serialOf(zone) : lastSerial(apex, record).orElseThrow();
-    Line line = zone != null ? lineOf(zone, record) : lineOfVacant(apex, record);
+    int serial = serialAt(apex).orElseThrow();
+    Line line = lineAt(apex, record);
     if (line == null) {
       line = island.unknown.above(serial);
     }
@@ -316,6 +315,18 @@ public final class OwnSerials {
           record.line = restoredAt == null ? line : line.withFloor(line.ceiling(restoredAt) + 1);
           record.inherited = ceiling.serial();
         });
+  }
+
+  /** The line of an apex, with an own zone or without. */
+  @Nullable Line lineAt(Name apex, ApexSerials record) {
+    Zone zone = own(apex);
+    return zone != null ? lineOf(zone, record) : lineOfVacant(apex, record);
+  }
+
+  /** The serial of the own zone at an apex, or else {@link #lastSerial}. */
+  OptionalInt serialAt(Name apex) {
+    Zone zone = own(apex);
+    return zone != null ? OptionalInt.of(serialOf(zone)) : lastSerial(apex);
   }
 
   Line lineOf(Zone zone, ApexSerials record) {

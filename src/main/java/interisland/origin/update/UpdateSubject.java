@@ -7,7 +7,6 @@ import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.origin.serial.Ceilings;
 import interisland.origin.serial.Headroom;
 import interisland.origin.serial.SerialLimits;
 import interisland.origin.suffixes.OwnSuffixes;
@@ -36,9 +35,8 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final LastUpdates lastUpdates;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
-  public UpdateSubject(
-      StateContext replica, Ledger ledger, Ceilings ceilings, Predicate<Name> followsPrimary) {
-    headroom = new Headroom(ceilings);
+  public UpdateSubject(StateContext replica, Ledger ledger, Predicate<Name> followsPrimary) {
+    headroom = new Headroom(replica, ledger);
     lastUpdates = new LastUpdates(replica.store());
     this.replica = replica;
     this.ledger = ledger;

@@ -9,6 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** An operator's changes to an island's own zones. Each gives the zone's serial afterwards. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface OwnZoneCommand extends Command<Integer> {
+  /** A {@link Part}, and if it is the last its {@link Install}, in one command. */
+  record Add(
+      Name apex,
+      long upload,
+      int index,
+      byte[] part,
+      boolean last,
+      long staleAfterMs,
+      boolean keepSerial)
+      implements OwnZoneCommand {}
+
   /**
    * Stores one part of a new zone's full copy, which every node builds in the background. The first
    * discards any earlier upload of the zone.

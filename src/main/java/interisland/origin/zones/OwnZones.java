@@ -100,6 +100,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   @Override
   public Object apply(OwnZoneCommand command) {
     return switch (command) {
+      case OwnZoneCommand.Add add -> add(add);
       case OwnZoneCommand.Part part -> add(part);
       case OwnZoneCommand.Install install -> install(install);
       case OwnZoneCommand.Abandon abandon -> abandon(abandon);
@@ -151,6 +152,24 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   /** Ends once this node has built an upload whose last part it has applied. */
   public CompletableFuture<?> built(Name apex) {
     return uploads.built(apex);
+  }
+
+  private int add(OwnZoneCommand.Add add) {
+    checkBound(add.staleAfterMs());
+    var _ =
+        add(
+            new OwnZoneCommand.Part(
+                add.apex(), add.upload(), add.index(), add.part(), add.last(), add.keepSerial()));
+    return add.last()
+        ? install(
+            new OwnZoneCommand.Install(
+                add.apex(),
+                add.upload(),
+                add.index() + 1,
+                add.staleAfterMs(),
+                add.keepSerial(),
+                null))
+        : 0;
   }
 
   private int add(OwnZoneCommand.Part part) {

@@ -81,13 +81,13 @@ class LargeTransferTest {
 
     HeapShare share = new HeapShare(300);
     HeapShare.Lease first = share.lease();
-    assertThat(ZoneDifference.between(before, rig.earth(), false, first)).isPresent();
+    assertThat(ZoneDifference.between(before, rig.earth(), first)).isPresent();
     HeapShare.Lease second = share.lease();
-    assertThatThrownBy(() -> ZoneDifference.between(rig.earth(), before, true, second))
+    assertThatThrownBy(() -> ZoneDifference.between(rig.earth(), before, second))
         .hasMessageContaining("of heap");
     first.release();
     second.release();
-    assertThat(ZoneDifference.between(rig.earth(), before, true, second)).isPresent();
+    assertThat(ZoneDifference.between(rig.earth(), before, second)).isPresent();
   }
 
   @Test

@@ -100,7 +100,7 @@ class PrimaryBehindTest {
   @CsvSource({"10, true", "11, false"})
   void aRestoredZoneIsComparedWhole(long serial, boolean withheld, @TempDir Path folder) {
     withholdAsARestoreDoes();
-    rig.replica.entry(rig.upstream::restored);
+    rig.replica.entry(rig.upstream::compareWhole);
     rig.replica.restart(folder);
     rig.serve("earth.", serial, "www.earth. 60 IN A 10.0.0.1");
     rig.transfers.put(Type.IXFR, Rig.records(11, 10, 11, 11));
@@ -120,7 +120,7 @@ class PrimaryBehindTest {
   private boolean isComparedAfter(Runnable step) {
     rig.zones.clear();
     withholdAsARestoreDoes();
-    rig.replica.entry(rig.upstream::restored);
+    rig.replica.entry(rig.upstream::compareWhole);
     step.run();
     assertThat(rig.earth().info().withheld()).isFalse();
 
@@ -134,7 +134,7 @@ class PrimaryBehindTest {
   @Test
   void aRestoredZoneThatIsEqualToItsPrimarysIsShown() {
     withholdAsARestoreDoes();
-    rig.replica.entry(rig.upstream::restored);
+    rig.replica.entry(rig.upstream::compareWhole);
     rig.notifyOf("earth.");
     assertThat(rig.earth().info().withheld()).isFalse();
     assertThat(rig.upstream.zones.isRestored(EARTH)).isFalse();

@@ -23,11 +23,12 @@ import interisland.federation.Party;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
 import interisland.origin.serial.LastShown;
+import interisland.origin.serial.Leaps;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
-import interisland.origin.zones.Endings;
 import interisland.replication.feed.ListedEpochs;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.ticket.Requester;
@@ -83,13 +84,13 @@ class RestorationTest {
         backup,
         island -> {
           IntStream.range(1, 50).forEach(number -> give(override(number)));
-          shown[0] = Restoration.serial(zone(Overrides.APEX));
+          shown[0] = RestoredZones.serial(zone(Overrides.APEX));
         });
     open(
-        restore(backup, LEAP, Map.of()),
+        restore(backup, 0, Map.of()),
         island -> {
           give(override(1));
-          assertThat(Restoration.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
+          assertThat(RestoredZones.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
         });
   }
 
@@ -112,13 +113,13 @@ class RestorationTest {
     open(
         once,
         island -> {
-          endings(island).requireNewerSerial(SHOP);
-          assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(1 + Serials.MAX_LEAP + LEAP);
+          assertThat(serials(island).numbering(SHOP).firstSerial(1))
+              .isEqualTo(1 + Serials.MAX_LEAP + LEAP);
         });
     open(
         restore(once, LEAP, Map.of()),
         island ->
-            assertThatThrownBy(() -> endings(island).requireNewerSerial(SHOP))
+            assertThatThrownBy(() -> serials(island).numbering(SHOP))
                 .hasMessageContaining("--keep-serial"));
   }
 
@@ -129,10 +130,10 @@ class RestorationTest {
         island -> {
           byte[] lastShown = Keyspace.SHOWN.key(0).raw(SHOP.wire()).toBytes();
           island.state().store().put(lastShown, Cbor.encode(new LastShown("luna", 1, 0, 1)));
-          assertThat(endings(island).lastSerial(SHOP)).hasValue(1);
-          endings(island).wasShown(SHOP, 500_000_000, 600_000_000);
-          assertThat(endings(island).lastSerial(SHOP)).hasValue(500_000_000);
-          assertThat(endings(island).firstSerial(SHOP, 1)).isEqualTo(500_000_001 + LEAP);
+          assertThat(serials(island).lastSerial(SHOP)).hasValue(1);
+          new Leaps(island.state(), island.ledger()).told(SHOP, 1, 500_000_000, true);
+          assertThat(serials(island).lastSerial(SHOP)).hasValue(500_000_000);
+          assertThat(serials(island).numbering(SHOP).firstSerial(1)).isEqualTo(500_000_001 + LEAP);
         });
   }
 
@@ -153,7 +154,7 @@ class RestorationTest {
                           "earth. 60 IN SOA ns.earth. a.earth. 20 1 1 1 1", SIGNATURE + "AQNS")))
               .isOne();
           assertThat(zone(EARTH).info().withheld()).isFalse();
-          assertThat(Restoration.serial(zone(EARTH))).isEqualTo(20);
+          assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(20);
           assertThat(alarms()).isEmpty();
         });
   }
@@ -226,8 +227,8 @@ class RestorationTest {
     return requireNonNull(replica.state.zones().snapshot().get(apex));
   }
 
-  private Endings endings(Island island) {
-    return new Endings(island.state(), island.ledger());
+  private OwnSerials serials(Island island) {
+    return new OwnSerials(island.state(), island.ledger());
   }
 
   private RocksDisk newDisk() {

@@ -32,13 +32,8 @@ class SignedSerialsTest {
       assertThatThrownBy(() -> genesis(5).found(old, Curves.REAL, List.of()))
           .hasMessageContaining("earth. is signed");
       Path checkpoint = genesis(0).found(old, Curves.REAL, List.of());
-      assertThatThrownBy(
-              () ->
-                  new Restoration("earth", 2000, VOTERS, 5, Map.of())
-                      .found(fresh, checkpoint, Curves.REAL))
-          .hasMessageContainingAll("earth. is signed", "--serial earth.=7");
       assertThat(
-              new Restoration("earth", 2000, VOTERS, 5, Map.of(EARTH, 7))
+              new Restoration("earth", 2000, VOTERS, 0, Map.of())
                   .found(fresh, checkpoint, Curves.REAL)
                   .zones())
           .containsExactly(new Restoration.Renewed(EARTH, 7, 7));

@@ -15,7 +15,7 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.OwnSerials;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
@@ -55,7 +55,7 @@ final class ExchangeRig {
       new Transfers(
           replica,
           ledger,
-          new Endings(replica.state, ledger)::reuseOf,
+          new OwnSerials(replica.state, ledger)::isReused,
           replica.state.loop(),
           replica.state.background());
   final KeyedExchange exchange =

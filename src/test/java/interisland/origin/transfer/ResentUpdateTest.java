@@ -55,15 +55,16 @@ class ResentUpdateTest {
     rig.replica.restart(folder);
     rig.updater = new Updater(subject, rig.replica)::update;
     rig.now += RETRY_MS;
-    assertThat(send(first, udp())).isEqualTo(Rcode.NOERROR);
+    // They may be a third update, which must not be acknowledged unless it is applied.
+    assertThat(send(first, udp())).isEqualTo(Rcode.SERVFAIL);
     first[0]++; // the MAC does not cover the header's ID
-    assertThat(send(first, new Client())).isEqualTo(Rcode.NOERROR);
+    assertThat(send(first, new Client())).isEqualTo(Rcode.SERVFAIL);
     assertThat(printer()).containsExactly(address(2));
     assertThat(serial()).isEqualTo(3);
   }
 
   @Test
-  void aRepeatGetsItsFirstReplyWhateverThatWas() throws IOException {
+  void aRepeatGetsItsFirstReplyWhileThatIsTrue() throws IOException {
     Consumer<Update> guarded =
         update -> {
           update.absent(PRINTER.toDnsjava());
@@ -75,10 +76,12 @@ class ResentUpdateTest {
     for (int round = 0; round < 2; round++) {
       assertThat(List.of(send(taken, udp()), send(failed, udp()), send(refused, udp())))
           .containsExactly(Rcode.NOERROR, Rcode.YXDOMAIN, Rcode.FORMERR);
-      send(signed(update -> update.delete(PRINTER.toDnsjava())), udp());
-      send(signed(update -> update.delete(Name.of("d.earth.").toDnsjava())), udp());
       rig.now += RETRY_MS;
     }
+    send(signed(update -> update.delete(PRINTER.toDnsjava())), udp());
+    send(signed(update -> update.delete(Name.of("d.earth.").toDnsjava())), udp());
+    assertThat(List.of(send(taken, udp()), send(failed, udp()), send(refused, udp())))
+        .containsExactly(Rcode.SERVFAIL, Rcode.SERVFAIL, Rcode.FORMERR);
     assertThat(serial()).isEqualTo(4);
   }
 

@@ -9,7 +9,6 @@ import static interisland.origin.transfer.ExchangeRig.soa;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import interisland.KnownBug;
 import interisland.base.health.Refusal;
 import interisland.dns.Messages;
 import interisland.dns.Name;
@@ -18,12 +17,12 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.TsigKey;
-import interisland.origin.serial.ReusedSerials.Reuse;
+import interisland.origin.serial.Leaps;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
-import interisland.origin.zones.Endings;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.io.IOException;
@@ -210,7 +209,7 @@ class TransfersTest {
   }
 
   @Test
-  void afterALeapASecondaryTakesTheWholeZoneOnceAndThenTheSteps() throws IOException {
+  void afterALeapSecondariesTakeTheWholeZoneUntilTheOperatorAllowsSteps() throws IOException {
     rig.create(1, List.of());
     leap();
     rig.change(2, List.of(), List.of(B));
@@ -221,7 +220,13 @@ class TransfersTest {
       assertThat(rig.transfer(ixfr(2))).containsExactlyInAnyOrder(soa(3), NS, B, soa(3));
     }
     rig.change(4, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(3))).containsExactlyInAnyOrder(soa(4), NS, B, soa(4));
+    allowSteps();
     assertThat(rig.transfer(ixfr(3))).containsExactly(soa(4), soa(3), soa(4), soa(4));
+  }
+
+  private void allowSteps() {
+    rig.replica.entry(() -> new OwnSerials(rig.replica.state, rig.ledger).allowSteps(EARTH));
   }
 
   /** The second has serial 4 of the earlier life. */
@@ -237,18 +242,19 @@ class TransfersTest {
   }
 
   @Test
-  void theStepsReturnOnceTheSerialIsRaisedPastAnyThatARewindRepeats() throws IOException {
+  void afterARewindTheStepsReturnOnlyOnAnOrder() throws IOException {
     rewindAndReach3();
     int raised = 3 + Serials.MAX_LEAP;
     rig.change(raised, List.of(), List.of());
     rig.change(raised + 1, List.of(), List.of());
+    assertThat(rig.transfer(ixfr(raised))).contains(NS, B);
+    allowSteps();
     assertThat(rig.transfer(ixfr(raised)))
         .containsExactly(soa(raised + 1), soa(raised), soa(raised + 1), soa(raised + 1));
   }
 
   /** The second has serial 4 of an earlier life that outran the leap. */
   @Test
-  @KnownBug("secondaries-share-an-address-past-the-leap")
   void afterALeapSecondariesWithOneAddressAndKeyEachTakeTheWholeZone() throws IOException {
     rig.create(2, List.of(B));
     leap();
@@ -256,22 +262,23 @@ class TransfersTest {
     var _ = rig.transfer(ixfr(2));
     rig.change(4, List.of(), List.of());
     rig.change(5, List.of(), List.of());
-    assertThat(rig.transfer(ixfr(4))).as("secondaries-share-an-address-past-the-leap").contains(B);
+    assertThat(rig.transfer(ixfr(4))).contains(B);
   }
 
   private void leap() {
     var state = rig.replica.state;
     ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
     rig.replica.entry(() -> state.zones().setInfo(EARTH, own));
-    rig.replica.entry(() -> new Endings(state, rig.ledger).leap(1000));
+    rig.replica.entry(() -> new Leaps(state, rig.ledger).rebuilt(1000));
   }
 
   private void rewindAndReach3() {
     var state = rig.replica.state;
     state.add(new SerialGuard(state, rig.ledger, _ -> false, _ -> {}));
     rig.create(1, List.of());
-    ZoneInfo heldBack = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, true);
-    rig.replica.entry(() -> state.zones().setInfo(EARTH, heldBack));
+    ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    rig.replica.entry(() -> state.zones().setInfo(EARTH, own));
+    rig.replica.entry(new Leaps(state, rig.ledger)::formedAgain);
     assertThat(rig.replica.await(state.propose(new Rewind(List.of(ZonePattern.ALL))))).hasSize(1);
     rig.change(2, List.of(), List.of(B));
     rig.change(3, List.of(), List.of());
@@ -342,8 +349,7 @@ class TransfersTest {
     var state = rig.replica.state;
 
     rig.replica.await(
-        new Transfers(
-                rig.replica, rig.ledger, (_, _) -> Reuse.NONE, state.loop(), state.background())
+        new Transfers(rig.replica, rig.ledger, (_, _) -> false, state.loop(), state.background())
             .serve(new KeyedRequest(envelope.message(), signer, client, () -> {})));
 
     assertThat(client.received).hasSize(2);

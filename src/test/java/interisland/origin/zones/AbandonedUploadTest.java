@@ -55,7 +55,7 @@ class AbandonedUploadTest {
     builder.add(RecordText.parse("earth. 60 IN NS ns.test."));
     byte[] part = CopyCodec.encode(builder.finish()).next();
     replica.await(
-        replica.state.propose(new OwnZoneCommand.Add(EARTH, 7, index, part, false, 1000, null)));
+        replica.state.propose(new OwnZoneCommand.Add(EARTH, 7, index, part, false, 1000, false)));
   }
 
   private List<byte[]> rows() {

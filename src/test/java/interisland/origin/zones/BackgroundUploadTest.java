@@ -61,7 +61,8 @@ class BackgroundUploadTest {
     // The second time, the serial must be raised.
     for (int serial = 1; serial <= 2; serial++) {
       for (int index = 0; index < 3; index++) {
-        old.give(new OwnZoneCommand.Add(EARTH, 7, index, PARTS.get(index), index == 2, 1000, null));
+        old.give(
+            new OwnZoneCommand.Add(EARTH, 7, index, PARTS.get(index), index == 2, 1000, false));
         node.give(new OwnZoneCommand.Part(EARTH, 7, index, PARTS.get(index), index == 2, false));
         if (index == restartAfter) {
           node.zones.reload();
@@ -69,7 +70,8 @@ class BackgroundUploadTest {
       }
       var _ = node.replica.await(node.zones.built(EARTH));
       assertThat(node.zone()).isNull();
-      assertThat(node.give(new OwnZoneCommand.Install(EARTH, 7, 3, 1000, false))).isEqualTo(serial);
+      assertThat(node.give(new OwnZoneCommand.Install(EARTH, 7, 3, 1000, false, null)))
+          .isEqualTo(serial);
       assertThat(node.zone().size()).isEqualTo(NAMES + 1);
       assertThat(node.zone().head()).isEqualTo(old.zone().head());
       List.of(old, node).forEach(each -> each.give(new OwnZoneCommand.Remove(EARTH)));
@@ -81,7 +83,7 @@ class BackgroundUploadTest {
     Node node = new Node();
     node.give(new OwnZoneCommand.Part(EARTH, 7, 0, PARTS.getFirst(), true, false));
     node.give(new OwnZoneCommand.Part(EARTH, 8, 0, PARTS.getFirst(), false, false));
-    assertThatThrownBy(() -> node.give(new OwnZoneCommand.Install(EARTH, 7, 1, 1000, false)))
+    assertThatThrownBy(() -> node.give(new OwnZoneCommand.Install(EARTH, 7, 1, 1000, false, null)))
         .hasMessageContaining("another has begun");
   }
 

@@ -19,10 +19,10 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.suffixes.Resume;
-import interisland.origin.zones.Endings;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -270,9 +270,9 @@ final class Archipelago {
     /** Only within an entry. */
     void create(String apex, int names, int serial) {
       remove(Name.of(apex));
-      new Endings(replica.state, ledger)
+      new OwnSerials(replica.state, ledger)
           .begin(
-              Archipelago.zone(apex, names, serial),
+              Ledger.Copy.of(Archipelago.zone(apex, names, serial)),
               new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
     }
 
@@ -280,7 +280,7 @@ final class Archipelago {
     void remove(Name apex) {
       Zone zone = replica.state.zones().snapshot().get(apex);
       if (zone != null && zone.info().origin().equals(name)) {
-        new Endings(replica.state, ledger).end(zone);
+        new OwnSerials(replica.state, ledger).end(zone);
       }
     }
 

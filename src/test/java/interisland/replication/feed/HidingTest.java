@@ -7,7 +7,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.partial.Partials;
@@ -119,7 +119,7 @@ class HidingTest {
       old.order(new FeedCommand.Hide(Archipelago.patterns(pattern)));
       old.add("medical.earth", 3);
       old.replica.entry(
-          () -> new Endings(old.replica.state, old.ledger).end(old.zone("medical.earth")));
+          () -> new OwnSerials(old.replica.state, old.ledger).end(old.zone("medical.earth")));
 
       moving.replan(moving.giving("medical.earth", "luna"));
       moving.run(70_000);

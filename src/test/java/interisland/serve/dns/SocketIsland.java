@@ -16,7 +16,6 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
-import interisland.origin.serial.ReusedSerials.Reuse;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.ticket.Island;
@@ -77,8 +76,7 @@ final class SocketIsland implements AutoCloseable {
       voters.add(new Member(name, "127.0.0.1:" + port.address().getPort()));
       fence = new Fence(name, loop, port, new SecureRandom());
       port.start(fence);
-      Transfers transfers =
-          new Transfers(fence, ledger, (_, _) -> Reuse.NONE, stateLoop, stateLoop);
+      Transfers transfers = new Transfers(fence, ledger, (_, _) -> false, stateLoop, stateLoop);
       SignedRequests exchange =
           new KeyedExchange(
               access,

@@ -16,11 +16,7 @@ class OverridesTest {
 
   private void override(String name) {
     Overrides.set(
-        rig.tables,
-        Name.of(name),
-        List.of(RecordText.parse(name + " 60 IN A 10.3.0.1")),
-        Rig.NOW,
-        0);
+        rig.tables, Name.of(name), List.of(RecordText.parse(name + " 60 IN A 10.3.0.1")), 1);
   }
 
   @Test
@@ -80,7 +76,7 @@ class OverridesTest {
     assertThat(rig.ask("other.site.earth.", "A").getRcode()).isEqualTo(Rcode.NXDOMAIN);
 
     override("time.earth.");
-    Overrides.set(rig.tables, Name.of("time.lab.site.earth."), List.of(), Rig.NOW, 0);
+    Overrides.set(rig.tables, Name.of("time.lab.site.earth."), List.of(), 1);
     assertThat(rig.ask("site.earth.", "A").getRcode()).isEqualTo(Rcode.NXDOMAIN);
   }
 
