@@ -142,7 +142,10 @@ class EarlierLifeTest {
       order("earth", new Rewind(ALL));
       order("earth", Resume.ALL);
     } else {
-      restore(backUp()); } world.run(20_000); assertThat(serial("mars")).isEqualTo(rewound ? 1 : 1001);
+      restore(backUp());
+    }
+    world.run(20_000);
+    assertThat(serial("mars")).isEqualTo(rewound ? 1 : 1001);
     assertThat(gateway("mars").island().tickets().open()).isZero();
   }
 
@@ -274,7 +277,8 @@ class EarlierLifeTest {
     world.run(20_000);
 
     restoreClosed(backup);
-    assertThat(alarms("mars")).doesNotContain("new-epoch"); order("earth", new FeedCommand.Hide(patterns));
+    assertThat(alarms("mars")).doesNotContain("new-epoch");
+    order("earth", new FeedCommand.Hide(patterns));
     order("earth", Resume.ALL);
     world.run(40_000);
     for (String island :

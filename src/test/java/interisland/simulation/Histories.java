@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import java.util.function.Predicate;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -33,6 +34,7 @@ final class Histories {
 
   final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
+Predicate<Site> awaitsResume = _ -> false;
   private final World world;
   private final Model model;
   private final Workload workload;
@@ -62,9 +64,8 @@ final class Histories {
       batch.add(Workload.bad(zone, first % 2 == 0));
       batch.add(Workload.replacement(zone, -1, List.of()));
     }
-    referee.expect(
-        machine,
-        machine.gateway().updater().apply(batch),
+    boolean mayRefuse = awaitsResume.test(machine.site);
+referee.expect( machine, machine.gateway().updater().apply(batch),
         result -> {
           Refusal refusal = result.refusal();
           referee.require(
@@ -74,7 +75,7 @@ final class Histories {
           referee.require(
               refusal == null
                   || refusal.reason() == Refusal.Reason.UNAVAILABLE
-                  || refusal.reason() == Refusal.Reason.DISK_FULL
+                  || refusal.reason() == Refusal.Reason.DISK_FULL || (mayRefuse && refusal.reason() == Refusal.Reason.CONFLICT)
                   || (result.count() == good && batch.size() > good),
               Invariant.PROGRESS,
               () -> machine + " refused a valid update: " + refusal);

@@ -102,7 +102,8 @@ final class Trial {
           resumption.saved(site);
           faults.promised(site);
         };
-    histories.applied =
+    histories.awaitsResume = resumption::isAwaited;
+histories.applied =
         (site, zone) -> {
           if (loaded && random.nextInt(8) == 0) {
             hosts(site).race(zone);

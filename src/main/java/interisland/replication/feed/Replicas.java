@@ -96,11 +96,13 @@ final class Replicas {
     feed.state.restoredAt = context.replica().time();
     feed.state.unconfirmed = true;
     for (long id : feed.holdings.keys()) {
-Zone zone = feed.held(id);
-if (zone != null) {
-context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
-listener.zoneChanged(zone.apex());
-}}}
+      Zone zone = feed.held(id);
+      if (zone != null) {
+        context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
+        listener.zoneChanged(zone.apex());
+      }
+    }
+  }
 
   /** Places every zone again, after the patterns or the suffixes changed. */
   void placeAll(Feed feed) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.origin.suffixes.Resume;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.RocksDisk;
@@ -25,6 +24,7 @@ import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Rewind;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.Endings;
@@ -272,7 +272,8 @@ class RestorationTest {
       replica = new LocalReplica("earth", store, new ZoneTables(), new Scheduler(), () -> epoch);
       Island island = Island.assemble(replica.state, Curves.REAL);
       replica.state.restore(checkpoint, 0, VOTERS);
-      give(Resume.ALL); check.accept(island);
+      give(Resume.ALL); island.feeds().flush();
+      check.accept(island);
     }
   }
 }

@@ -88,9 +88,10 @@ class ClosedSuffixTest {
   @Test
   void aResolversZoneAboveTellsNothingOfItAndTakesBackWhatItHad() {
     Name apex = Name.of("out.earth.");
-Name name = Name.of("db.camp.out.earth.");
-sea.federation = sea.giving("camp.out.earth", "earth");
-    start("earth."); var _ =
+    Name name = Name.of("db.camp.out.earth.");
+    sea.federation = sea.giving("camp.out.earth", "earth");
+    start("earth.");
+    var _ =
         earth.replica.state.add(
             new Outside(
                 earth.replica.state,
