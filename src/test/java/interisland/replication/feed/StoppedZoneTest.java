@@ -115,6 +115,8 @@ class StoppedZoneTest {
   @Test
   void aTransactionThatNeverAppliesStopsItsZoneAloneUntilARefillIsOrdered() {
     fill();
+    // Mars will go round the hub, which then keeps only what it wants for itself.
+    hub.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
     stopAt(mars);
 
     mars.order(new FeedCommand.Refill(APEX));
