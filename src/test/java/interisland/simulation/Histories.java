@@ -1,6 +1,5 @@
 package interisland.simulation;
 
-import java.util.function.Predicate;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Makes updates, and watches every node's ledger (P3, P4). The model learns only the order of the
@@ -34,7 +34,7 @@ final class Histories {
 
   final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
-Predicate<Site> awaitsResume = _ -> false;
+  Predicate<Site> awaitsResume = _ -> false;
   private final World world;
   private final Model model;
   private final Workload workload;
@@ -65,7 +65,9 @@ Predicate<Site> awaitsResume = _ -> false;
       batch.add(Workload.replacement(zone, -1, List.of()));
     }
     boolean mayRefuse = awaitsResume.test(machine.site);
-referee.expect( machine, machine.gateway().updater().apply(batch),
+    referee.expect(
+        machine,
+        machine.gateway().updater().apply(batch),
         result -> {
           Refusal refusal = result.refusal();
           referee.require(
@@ -75,7 +77,8 @@ referee.expect( machine, machine.gateway().updater().apply(batch),
           referee.require(
               refusal == null
                   || refusal.reason() == Refusal.Reason.UNAVAILABLE
-                  || refusal.reason() == Refusal.Reason.DISK_FULL || (mayRefuse && refusal.reason() == Refusal.Reason.CONFLICT)
+                  || refusal.reason() == Refusal.Reason.DISK_FULL
+                  || (mayRefuse && refusal.reason() == Refusal.Reason.CONFLICT)
                   || (result.count() == good && batch.size() > good),
               Invariant.PROGRESS,
               () -> machine + " refused a valid update: " + refusal);

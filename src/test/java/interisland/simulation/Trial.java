@@ -103,7 +103,7 @@ final class Trial {
           faults.promised(site);
         };
     histories.awaitsResume = resumption::isAwaited;
-histories.applied =
+    histories.applied =
         (site, zone) -> {
           if (loaded && random.nextInt(8) == 0) {
             hosts(site).race(zone);

@@ -272,7 +272,8 @@ class RestorationTest {
       replica = new LocalReplica("earth", store, new ZoneTables(), new Scheduler(), () -> epoch);
       Island island = Island.assemble(replica.state, Curves.REAL);
       replica.state.restore(checkpoint, 0, VOTERS);
-      give(Resume.ALL); island.feeds().flush();
+      give(Resume.ALL);
+      island.feeds().flush();
       check.accept(island);
     }
   }
