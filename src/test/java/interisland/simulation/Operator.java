@@ -177,7 +177,10 @@ final class Operator {
           try (pinned) {
             var taken =
                 new Bars.Place(machine.gateway().island().state().epoch(), pinned.position());
-            backups.merge(machine.site, new Backup(copy(pinned.folder()), taken, tickets), (one, other) -> one.taken.compareTo(other.taken) > 0 ? one : other);
+            backups.merge(
+                machine.site,
+                new Backup(copy(pinned.folder()), taken, tickets),
+                (one, other) -> one.taken.compareTo(other.taken) > 0 ? one : other);
             trial.referee.note(machine + " is backed up");
             done.run();
           }

@@ -107,6 +107,7 @@ final class Trial {
           resumption.saved(site);
           faults.promised(site);
         };
+    histories.awaitsResume = resumption::isAwaited;
     histories.applied =
         (site, zone) -> {
           if (loaded && random.nextInt(8) == 0) {

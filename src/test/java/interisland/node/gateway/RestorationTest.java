@@ -274,6 +274,7 @@ class RestorationTest {
       Island island = Island.assemble(replica.state, Curves.REAL);
       replica.state.restore(checkpoint, 0, VOTERS);
       give(Resume.ALL);
+      island.feeds().flush();
       check.accept(island);
     }
   }
