@@ -147,6 +147,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 
 | bug | state | |
 |---|---|---|
+| `lost_link_local_resolver_kills_island` | fixed | [notes](bugs/lost_link_local_resolver_kills_island.md) |
+| `init_root_suffix_blocks_resolver` | fixed | [notes](bugs/init_root_suffix_blocks_resolver.md) |
+| `forward_zone_rejects_outside_denial` | fixed | [notes](bugs/forward_zone_rejects_outside_denial.md) |
+| `remains_ignore_iterator_status` | no harm found | [notes](bugs/remains_ignore_iterator_status.md) |
 | `override_races_with_state` | fixed | [notes](bugs/override_races_with_state.md) |
 | `flipped_bit_loses_tickets_in_silence` | fixed | [notes](bugs/flipped_bit_loses_tickets_in_silence.md) |
 | `damaged_write_ahead_file_enters_checkpoints` | fixed | [notes](bugs/damaged_write_ahead_file_enters_checkpoints.md) |

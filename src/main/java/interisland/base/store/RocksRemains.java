@@ -78,9 +78,10 @@ final class RocksRemains {
             down.prev()) {
           target.put(down.key(), down.value());
         }
+        up.status();
       }
     } catch (RocksDBException e) {
-      LOG.warn("{} cannot be read: {}", file, e.getMessage());
+      LOG.warn("{} cannot be read whole: {}", file, e.getMessage());
     }
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts the address of each node
  * @param data every node's data folder; if null, each has its own beside its config
- * @param zones its zone files; if none, a first zone is written for each suffix
+ * @param zones its zone files; if none, a first zone is written for each suffix but the root
  */
 public record Site(
     String name,
@@ -75,7 +75,7 @@ public record Site(
       secret.put(TOKEN, operator.token() + "\n");
       secret.put("operator.key", operator.keyFile());
       if (zones.isEmpty()) {
-        suffixes.forEach(suffix -> open.put(zoneFile(suffix), firstZone(suffix)));
+        firstApexes().forEach(apex -> open.put(zoneFile(apex), firstZone(apex)));
       }
     }
     List<Path> files =
@@ -114,7 +114,7 @@ public record Site(
       return file;
     }
     List<Path> sources =
-        zones.isEmpty()
+        zones.isEmpty() && !firstApexes().isEmpty()
             ? List.of(Path.of("zones"))
             : zones.stream().map(zone -> fromFolder(folder, zone)).toList();
     return file.dns(new InetSocketAddress(host, ports.dns()))
@@ -151,10 +151,13 @@ public record Site(
     return whole.startsWith(base) && !whole.equals(base) ? base.relativize(whole) : whole;
   }
 
+  /** The root is left for a resolver. An empty zone there would deny every outside name. */
+  private List<Name> firstApexes() {
+    return suffixes.stream().filter(suffix -> !suffix.isRoot()).toList();
+  }
+
   private static String zoneFile(Name apex) {
-    return "zones/"
-        + (apex.isRoot() ? "root." : apex.toString().replaceAll("[^a-z0-9._-]", "_"))
-        + "zone";
+    return "zones/" + apex.toString().replaceAll("[^a-z0-9._-]", "_") + "zone";
   }
 
   private String firstZone(Name apex) {

@@ -67,7 +67,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--zone",
       paramLabel = "PATH",
-      description = "A zone file or a folder of them. Default: a new zone for each suffix.")
+      description =
+          "A zone file or a folder of them. Default: a new zone for each suffix but the root.")
   private List<Path> zones = new ArrayList<>();
 
   @Option(

@@ -6,6 +6,7 @@ import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,8 @@ public final class Delegations {
   }
 
   public static boolean isResolvers(Rr soa) {
-    return Name.fromWire(soa.data(), 0).equals(RESOLVER_SERVER);
+    byte[] server = RESOLVER_SERVER.wire();
+    return Name.lengthAt(soa.data(), 0) == server.length
+        && Arrays.equals(soa.data(), 0, server.length, server, 0, server.length);
   }
 }

@@ -26,6 +26,8 @@ final class Walk {
 
   static final int STALE_TTL = 30;
 
+  private static final int AT_APEX = -1;
+
   private final Uses used;
   private final int format;
   private final ChainStep first = new ChainStep();
@@ -46,6 +48,9 @@ final class Walk {
 
   /** The SOA that denies a type at an overridden name, if the chain ended so. */
   private @Nullable Rr overriddenDenial;
+
+  /** Where in the last name the owner of a denial's SOA starts, unless that is its own apex. */
+  private int denialFrom = AT_APEX;
 
   private long staleAgeMs;
   private long now;
@@ -140,7 +145,21 @@ final class Walk {
       }
     }
     status = ended;
+    denialFrom = isNegative() ? denialFrom(type) : AT_APEX;
     return ended;
+  }
+
+  /**
+   * A forwarder rejects a denial whose SOA is above the domain that it forwards. A resolver's zone
+   * spans many real zones, so its SOA is put at the denied name, or for a DS set just above it.
+   */
+  private int denialFrom(int type) {
+    Rr soa = denial();
+    ChainStep link = last();
+    int from = type == Type.DS ? link.name[0] + 1 : 0;
+    return Delegations.isResolvers(soa) && link.length - from > soa.owner().length()
+        ? from
+        : AT_APEX;
   }
 
   /** The age of what was read from a zone. */
@@ -222,7 +241,14 @@ final class Walk {
       Rr soa = denial();
       int minimum = Wire.u32(soa.data(), soa.data().length - Integer.BYTES);
       int ttl = Math.min(soa.ttl(), maxTtl());
-      emitSoa(soa, Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl, sink);
+      ttl = Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl;
+      if (denialFrom == AT_APEX) {
+        emitSoa(soa, ttl, sink);
+      } else {
+        ChainStep link = last();
+        byte[] data = soa.data();
+        sink.accept(link.name, denialFrom, link.length, Type.SOA, ttl, data, 0, data.length);
+      }
     }
   }
 
@@ -230,7 +256,7 @@ final class Walk {
   void versions(RecordSink sink) {
     Name stated = isNegative() ? denial().owner() : answeredSoa == null ? null : answeredSoa.apex();
     for (int i = 0; i < zonesRead.size(); i++) {
-      if (!zonesRead.get(i).apex().equals(stated)) {
+      if (denialFrom != AT_APEX || !zonesRead.get(i).apex().equals(stated)) {
         emitSoa(zonesRead.get(i), sink);
       }
     }

@@ -9,9 +9,13 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckTest {
   @TempDir private Path folder;
@@ -23,6 +27,27 @@ class CheckTest {
         .isZero();
     config = folder.resolve("earth-1.toml");
     assertThat(check(config)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mars.,.", "."})
+  void theRootIsLeftFreeForAResolver(String suffixes) throws IOException {
+    Path site = folder.resolve("mars");
+    assertThat(
+            run(
+                "init",
+                "mars",
+                "--dir=" + site,
+                "--number=2",
+                "--host=127.0.0.1",
+                "--suffix=" + suffixes))
+        .isZero();
+    assertThat(check(site.resolve("mars-1.toml"))).isZero();
+    try (Stream<Path> files = Files.walk(site)) {
+      assertThat(files.map(file -> site.relativize(file).toString()))
+          .filteredOn(file -> file.endsWith(".zone"))
+          .isEqualTo(suffixes.equals(".") ? List.of() : List.of("zones/mars.zone"));
+    }
   }
 
   @Test
