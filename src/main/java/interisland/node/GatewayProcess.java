@@ -6,11 +6,11 @@ import interisland.base.time.ThreadLoop;
 import interisland.base.udp.CollectorThreads;
 import interisland.base.udp.ThreadPriority;
 import interisland.cluster.fence.FencePort;
+import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Member;
 import interisland.cluster.peer.Lanes;
 import interisland.cluster.peer.TlsNetwork;
-import interisland.cluster.raft.CheckpointPolicy;
-import interisland.cluster.raft.Environment;
-import interisland.cluster.raft.Member;
 import interisland.dtn.link.UdpConvergenceLayer;
 import interisland.external.xfr.SocketDialer;
 import interisland.federation.trust.Curves;
@@ -101,7 +101,7 @@ public final class GatewayProcess {
             .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
-    wire.start(linkLoop, gateway.island().post()::receive);
+    wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
     try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
         var _ = Api.serve(gateway, own, health)) {

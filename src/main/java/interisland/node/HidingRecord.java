@@ -1,7 +1,7 @@
 package interisland.node;
 
 import interisland.base.store.SmallFile;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.FeedCommand;
 import java.io.IOException;
@@ -44,9 +44,7 @@ final class HidingRecord {
   }
 
   private void look() {
-    if (recalling
-        || island.state().log().role() == ReplicatedLog.Role.CATCHING_UP
-        || island.state().format() < 4) {
+    if (recalling || island.state().log().role() == ReplicatedLog.Role.CATCHING_UP) {
       return;
     }
     byte[] note = island.feeds().hidingNote();

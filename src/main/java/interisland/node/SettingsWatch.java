@@ -4,8 +4,8 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
-import interisland.cluster.raft.Member;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.dns.ZonePattern;
 import interisland.external.xfr.Source;
 import interisland.federation.Federation;
@@ -211,7 +211,6 @@ final class SettingsWatch {
   private boolean hide(Setting setting) {
     if (!setting.key().equals(Setting.HIDE)
         || (settled == null && island.feeds().wasPublished(ZonePattern.of(setting.subject())))
-        || island.state().format() < 2
         || !ordered.add(setting)) {
       return false;
     }

@@ -4,6 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.Preparation;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +58,7 @@ final class BulletinReceiver {
 
   /** Stores the message and returns true, if it is a list that is too long for one command. */
   boolean begin(Feed feed, byte[] message) {
-    if (context.replica().format() < 3 || !isLong(feed, message)) {
+    if (!isLong(feed, message)) {
       return false;
     }
     context.store().put(key(feed), message);
@@ -203,24 +210,20 @@ final class BulletinReceiver {
 
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
-      if (context.replica().format() > 3) {
-        state.nextZoneId = list.bulletin.nextZoneId();
-        compare(feed, list.bulletin.numberings(), sameEpoch);
-        new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
-      }
+      state.nextZoneId = list.bulletin.nextZoneId();
+      compare(feed, list.bulletin.numberings(), sameEpoch);
+      new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
       return beat;
     } else {
-      if (state.offeredEpoch != told.epoch() && context.replica().format() > 3) {
+      if (state.offeredEpoch != told.epoch()) {
         ShortLeaps.tell(context, feed.origin, told.epoch());
       }
       state.offeredEpoch = told.epoch();
-      if (context.replica().format() > 2) {
-        state.unoffered =
-            feed.catalog.all().stream()
-                .filter(listing -> list.get(listing.apex()) == null)
-                .map(Listing::id)
-                .toList();
-      }
+      state.unoffered =
+          feed.catalog.all().stream()
+              .filter(listing -> list.get(listing.apex()) == null)
+              .map(Listing::id)
+              .toList();
     }
     return null;
   }

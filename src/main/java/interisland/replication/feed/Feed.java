@@ -9,6 +9,15 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -337,16 +346,13 @@ final class Feed {
   /** Whether a whole replica that has forked and left the list is kept until an adoption. */
   boolean isSetAside(Name apex) {
     Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
-    return zone != null && zone.whole() && context.replica().format() > 3;
+    return zone != null && zone.whole();
   }
 
   /** Whether a forked replica of either kind is kept that the list does not have. */
   boolean keepsUnlisted(Name apex) {
     Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
-    return zone != null
-        && zone.soa() != null
-        && catalog.get(apex) == null
-        && context.replica().format() > 3;
+    return zone != null && zone.soa() != null && catalog.get(apex) == null;
   }
 
   /** The replicas that have something to show, and are withheld until they have caught up. */

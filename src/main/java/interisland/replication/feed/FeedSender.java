@@ -2,7 +2,16 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
+import interisland.replication.feed.wire.Seal;
+import interisland.replication.feed.wire.SessionStream;
+import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
@@ -88,7 +97,7 @@ final class FeedSender {
         .filter(subscriber -> feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
     while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
-      Round round = new Round(context.post(), List.copyOf(waiting));
+      Round round = new Round(context.transport(), List.copyOf(waiting));
       waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
       // Those that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =

@@ -6,6 +6,12 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.StoredMap;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
@@ -110,7 +116,7 @@ final class FeedSubscriber {
   }
 
   boolean readsFormat4(Context context) {
-    return context.replica().format() > 3 && (state.seeded || context.post().format(island) > 3);
+    return true;
   }
 
   boolean wants(Name apex) {

@@ -2,6 +2,8 @@ package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.dtn.stream.Transport.Channel;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -36,7 +38,7 @@ final class Handover {
 
   /** Whether the upstream can be asked. Before format 4, being current by its way has to do. */
   boolean canAsk(Feed feed) {
-    return feed.state.upstream != null && context.post().format(feed.state.upstream) > 3;
+    return feed.state.upstream != null;
   }
 
   boolean isDue(Feed feed) {
@@ -57,7 +59,7 @@ final class Handover {
         .filter(
             island ->
                 !island.equals(topology.get().upstream(feed.origin))
-                    || context.post().unacknowledgedSince(island, Channel.CONTROL).isEmpty())
+                    || context.transport().unacknowledgedSince(island, Channel.CONTROL).isEmpty())
         .toList();
   }
 

@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.SessionStream;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -75,7 +77,7 @@ final class Leader {
     for (Feed feed :
         agenda.take(
             registry.get().feeds,
-            island -> context.post().room(island, Transport.Channel.DELTA) > 0)) {
+            island -> context.transport().room(island, Transport.Channel.DELTA) > 0)) {
       serve(feed);
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
@@ -122,7 +124,7 @@ final class Leader {
             SHORTEST_BEAT_PAUSE_REAL_MS);
     return context.since(own.state.beat.time()) >= pause
         && own.subscribers.keySet().stream()
-            .anyMatch(island -> context.post().room(island, Transport.Channel.DELTA) > 0);
+            .anyMatch(island -> context.transport().room(island, Transport.Channel.DELTA) > 0);
   }
 
   private void propose(FeedCommand command, Runnable then) {

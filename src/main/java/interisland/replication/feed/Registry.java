@@ -9,6 +9,9 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Claim;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,7 +109,7 @@ final class Registry {
 
   private final SortedSet<String> unreconciled = new TreeSet<>();
 
-  Registry(Context context, Serving serving, Feeds.Listener listener) {
+  Registry(Context context, Serving serving, FeedListener listener) {
     this.serving = serving;
     this.context = context;
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
@@ -226,9 +229,7 @@ final class Registry {
       Feed feed = follow(origin);
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         if (!now.isIsland(subscriber.island)) {
-          if (feed.own || context.replica().format() > 3) {
-            serving.standIns.lost(feed, subscriber);
-          }
+          serving.standIns.lost(feed, subscriber);
           feed.dropSubscriber(subscriber.island);
         }
       }
@@ -245,7 +246,7 @@ final class Registry {
   void notePlan() {
     FeedTopology before = previous;
     previous = topology();
-    if (before != null && context.replica().format() > 3 && !before.hasSameWays(previous)) {
+    if (before != null && !before.hasSameWays(previous)) {
       all().forEach(feed -> serving.standIns.replanned(feed, before));
     }
   }
@@ -318,7 +319,7 @@ final class Registry {
     feed.want(wanted);
     if (onlyWider) {
       feed.state.widened = true;
-      if (context.replica().format() > 3 && feed.catalog.all().stream().anyMatch(feed::declines)) {
+      if (feed.catalog.all().stream().anyMatch(feed::declines)) {
         feed.endSession(); // only an opening can tell the upstream not to send it
       }
     } else {

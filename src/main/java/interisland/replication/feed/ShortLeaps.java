@@ -11,6 +11,8 @@ import interisland.origin.serial.ReusedSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.DeferredLeaps;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
@@ -31,9 +33,6 @@ final class ShortLeaps {
   private ShortLeaps() {}
 
   static void tell(Context context, String origin, long epoch) {
-    if (context.post().format(origin) < 4) {
-      return;
-    }
     List<Zone> held =
         context.editor().snapshot().all().stream()
             .filter(zone -> zone.info().origin().equals(origin) && zone.soa() != null)

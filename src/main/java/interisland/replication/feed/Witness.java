@@ -1,6 +1,11 @@
 package interisland.replication.feed;
 
-import interisland.replication.feed.Evidence.Fetched;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Evidence;
+import interisland.replication.feed.wire.Evidence.Fetched;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Numberings;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +21,7 @@ record Witness(Context context) {
    * asked about the partial replicas too.
    */
   void send(Feed feed, String upstream, Control.Body body) {
-    if (context.replica().format() < 4
-        || !feed.listed()
-        || feed.state.adoptedEpoch > feed.epoch()) {
+    if (!feed.listed() || feed.state.adoptedEpoch > feed.epoch()) {
       context.send(upstream, new Control(feed.origin, feed.state.session, body));
       return;
     }
@@ -47,9 +50,7 @@ record Witness(Context context) {
   }
 
   private void ask(Feed feed, String island, long session, Evidence heads) {
-    if (context.post().format(island) > 3) {
-      context.send(island, new Control(feed.origin, session, new Control.Compare(), heads));
-    }
+    context.send(island, new Control(feed.origin, session, new Control.Compare(), heads));
   }
 
   /** Null unless the zone is a partial replica with names, and is wanted whole. */

@@ -2,11 +2,13 @@ package interisland.replication.partial;
 
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.cluster.raft.ReplicatedLog;
-import interisland.cluster.state.Replica;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.replication.partial.Holdings.Holding;
-import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.ask.Holdings.Holding;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +23,14 @@ final class UsageReview {
   static final long PAUSE_MS = 100;
   private static final int NAMES_AT_ONCE = 500;
 
-  private final Replica replica;
+  private final StateContext replica;
   private final Usage usage;
   private long startedAt;
   private Usage.@Nullable Marks marks;
   private boolean daily;
   private byte[] from = Holdings.PREFIX;
 
-  UsageReview(Replica replica, Usage usage) {
+  UsageReview(StateContext replica, Usage usage) {
     this.replica = replica;
     this.usage = usage;
     startedAt = replica.clock().elapsed();

@@ -8,8 +8,8 @@ import interisland.base.store.MemoryStore;
 import interisland.base.store.Store;
 import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
-import interisland.cluster.raft.Member;
-import interisland.cluster.raft.ReplicatedLog;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.zone.ZoneEditor;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,9 +93,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
     useFormat(1);
   }
 
-  public void useFormat(int format) {
-    state.lowerFormat(format);
-  }
+  public void useFormat(int format) {}
 
   /** Raises the format as one log entry, at once. */
   public void upgrade() {

@@ -8,7 +8,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
-import interisland.cluster.raft.Member;
+import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
 import interisland.node.recovery.BackupFile;
@@ -178,7 +178,7 @@ class StoredFormatsTest {
     assertThat(island.feeds().status().subscribers())
         .singleElement()
         .matches(earth -> earth.backlogBytes() > 0);
-    assertThat(island.post().status().join().destinations())
+    assertThat(island.transport().status().join().destinations())
         .singleElement()
         .matches(earth -> earth.unacknowledgedPieces() >= added.size());
   }

@@ -9,13 +9,13 @@ import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.Scheduler;
+import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Member;
+import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.member.ClusterNode;
+import interisland.cluster.member.Founding;
 import interisland.cluster.peer.MemoryNetwork;
-import interisland.cluster.raft.CheckpointPolicy;
-import interisland.cluster.raft.ClusterNode;
-import interisland.cluster.raft.Environment;
-import interisland.cluster.raft.Founding;
-import interisland.cluster.raft.Member;
-import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.LocalReplica;
@@ -70,10 +70,10 @@ class RestartAtEachStepTest {
       this.member = member;
       disk = new RocksDisk(folder.resolve(member.name()));
       Loop loop = new MortalLoop();
-      var around =
+      var environment =
           new Environment(
               loop, loop, loop, this, network.attach(member.address()), random, () -> 1, alarms);
-      log = new ClusterNode(member, members, around, CheckpointPolicy.DEFAULT);
+      log = new ClusterNode(member, members, environment, CheckpointPolicy.DEFAULT);
       var surroundings = new IslandState.Surroundings(loop, loop, () -> 1, alarms);
       state = new IslandState("earth", log.store(), new ZoneTables(), log, surroundings, _ -> {});
       StoredLedger ledger = new StoredLedger(state.store(), state.zones());

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Context;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,7 +20,8 @@ class FeedAgendaTest {
   @BeforeEach
   void follow() {
     Island earth = new Archipelago("earth-mars").found("earth");
-    Context context = new Context(earth.replica.state, earth.ledger, earth.post, earth.directory);
+    Context context =
+        new Context(earth.replica.state, earth.ledger, earth.transport, earth.directory);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
       feeds.put("o" + i, new Feed(context, "o" + i, new Feed.State()));
     }

@@ -14,6 +14,11 @@ import interisland.federation.Party;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Seal;
+import interisland.replication.feed.wire.SessionStream;
 import interisland.zone.Head;
 import interisland.zone.Zones;
 import interisland.zone.delta.CopyCodec;
@@ -67,7 +72,7 @@ class ForgeryTest {
 
   private void hand(FeedEnvelope like, byte[] body) {
     FeedEnvelope envelope = new FeedEnvelope(like.origin(), like.session(), 0, false, body);
-    ceres.post.receive(
+    ceres.transport.receive(
         new MemoryTransport.StreamMessage(
             "hub", "ceres", Transport.Channel.DELTA, envelope.encode()));
   }
@@ -75,7 +80,7 @@ class ForgeryTest {
   private void handWaiting(FeedEnvelope like, SessionStream lane) {
     FeedEnvelope envelope =
         new FeedEnvelope(like.origin(), like.session(), 1000, false, like.body());
-    ceres.post.receive(
+    ceres.transport.receive(
         new MemoryTransport.StreamMessage("hub", "ceres", lane.channel, envelope.encode()));
   }
 
@@ -315,7 +320,7 @@ class ForgeryTest {
             == null) {
           sea.islands
               .get(message.to())
-              .post
+              .transport
               .receive(
                   new MemoryTransport.StreamMessage(
                       message.from(), message.to(), message.channel(), damaged));

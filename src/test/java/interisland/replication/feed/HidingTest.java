@@ -10,6 +10,8 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.origin.zones.Endings;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
@@ -46,13 +48,13 @@ class HidingTest {
     sea.run(5000);
     assertThat(mars.zone("medical.earth")).isNull();
 
-    slow.subList(0, before).forEach(mars.post::receive);
+    slow.subList(0, before).forEach(mars.transport::receive);
     sea.run(1000);
     assertThat(mars.zone("medical.earth")).isNull();
 
     List<StreamMessage> rest = List.copyOf(slow.subList(before, slow.size()));
     sea.network.lost = _ -> false;
-    rest.forEach(mars.post::receive);
+    rest.forEach(mars.transport::receive);
     earth.order(new FeedCommand.Publish(MEDICAL));
     sea.run(5000);
     mars.replica.entry(() -> partials.want(Name.of("host1.medical.earth"), Type.A, false));
@@ -221,7 +223,7 @@ class HidingTest {
     Island mars = sea.found("mars");
     mars.replica.entry(
         () ->
-            mars.post.send(
+            mars.transport.send(
                 "earth",
                 Transport.Channel.CONTROL,
                 new Control("mars", 0, new Control.Hidden(Archipelago.patterns("earth.", "mars.")))

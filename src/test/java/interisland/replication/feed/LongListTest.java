@@ -7,6 +7,8 @@ import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedMessage;
 import interisland.zone.Claim;
 import java.util.Collections;
 import java.util.HashMap;
@@ -145,7 +147,7 @@ class LongListTest {
     fill(earth, 0, ZONES);
     Map<Long, Integer> zonesByEntry = new HashMap<>();
     earth.feeds.listen(
-        new Feeds.Listener() {
+        new FeedListener() {
           @Override
           public void hidingChanged(Name apex) {
             zonesByEntry.merge(earth.replica.state.position(), 1, Integer::sum);

@@ -3,6 +3,7 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.replication.partial.ask.Misses;
 import interisland.zone.Claim;
 import interisland.zone.ZoneTables;
 import java.util.List;
@@ -18,7 +19,7 @@ class MissesTest {
     ZoneTables tables = new ZoneTables();
     tables.setClaims(
         List.of(new Claim(Name.ROOT, "earth", false), new Claim(mars, "mars", listed)));
-    assertThat(Misses.anchor(tables.snapshot(), mars, Type.DS, 4))
+    assertThat(Misses.anchor(tables.snapshot(), mars, Type.DS))
         .isEqualTo(listed ? Name.ROOT : mars);
   }
 }

@@ -7,6 +7,10 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Reply;
+import interisland.replication.partial.wire.ReplySection;
 import interisland.ticket.Island;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
@@ -281,7 +285,7 @@ class PartialsTest {
     world.network.sent.clear();
     world.scheduler.runUntil(() -> !world.network.sent.isEmpty(), 5000);
     byte[] message = world.network.sent.getFirst().bytes();
-    mars.post.receive(
+    mars.transport.receive(
         new MemoryTransport.StreamMessage("luna", "mars", Transport.Channel.REPLY, message));
     assertThat(mars.records("www.earth")).containsExactly(WWW);
     assertThat(mars.replica.state.alarms().active()).hasSize(1);
@@ -293,7 +297,7 @@ class PartialsTest {
     var dropped = new ReplySection.Item(Name.of("www.earth"), null, false);
     var section = new ReplySection(Name.of("earth."), true, List.of(dropped), null);
     byte[] message = new Reply(1, 0, false, List.of(section), List.of(), 1, 0, null).toBytes();
-    mars.post.receive(
+    mars.transport.receive(
         new MemoryTransport.StreamMessage("luna", "mars", Transport.Channel.REPLY, message));
     assertThat(mars.records("www.earth")).containsExactly(WWW);
     assertThat(mars.replica.state.alarms().active()).isEmpty();

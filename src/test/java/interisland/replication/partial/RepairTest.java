@@ -8,7 +8,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
-import interisland.replication.partial.PartialCommand.HeldName;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.lookup.Answer.Status;
@@ -114,7 +115,7 @@ class RepairTest {
     String ticket = loseReplies();
     earth.edit("earth.", "+x.earth. 60 IN A 192.0.2.9");
     world.network.discards = true;
-    mars.post.receive(
+    mars.transport.receive(
         new MemoryTransport.StreamMessage(
             "earth", "mars", Transport.Channel.REPLY, new byte[] {1}));
 

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Claim;
@@ -68,8 +71,8 @@ class WaitingNamesTest {
     String ticket = mars.ask("www.earth");
     world.settle();
     NameRequest forget = new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST);
-    byte[] message = NameRequest.startMessage(4, world.clock.now()).raw(forget.toBytes()).toBytes();
-    mars.replica.entry(() -> mars.post.send("earth", Transport.Channel.REQUEST, message));
+    byte[] message = NameRequest.startMessage(world.clock.now()).raw(forget.toBytes()).toBytes();
+    mars.replica.entry(() -> mars.transport.send("earth", Transport.Channel.REQUEST, message));
     world.settle();
     assertThat(mars.isAnswered(ticket)).isFalse();
 
