@@ -41,6 +41,7 @@ paths:
       x-access: networks
       parameters:
         - {name: after, in: query, schema: {type: integer}, description: "The last seq already read; 0 by default."}
+        - {name: epoch, in: query, schema: {type: integer}, description: "That of the reader's last reply. Readers that share an inbox need it to notice a restore."}
         - {name: wait_s, in: query, schema: {type: number}, description: "How long to wait for an answer, up to 300."}
         - {name: Requester, in: header, schema: {type: string, maxLength: 256}, description: "A secret that names an inbox, in place of the client's address."}
       responses:
@@ -52,6 +53,17 @@ paths:
                 type: object
                 properties:
                   answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+                  epoch: {type: integer}
+        "409":
+          description: The island was restored. Read on with this after and epoch.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  error: {type: string}
+                  after: {type: integer}
+                  epoch: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/updates:
     post:

@@ -59,6 +59,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
+| [inboxes-after-a-restore](inboxes-after-a-restore.md) | one refusal, and an epoch for readers that share an inbox |
 | [answered-tickets](answered-tickets.md) | keeping a ticket answered, and inboxes after a restore |
 | [floods](floods.md) | floods of misses |
 | [turns](turns.md) | whose request goes first, and when a reply is expected |
@@ -228,7 +229,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `answered_ticket_is_pending_again` | fixed | [notes](bugs/answered_ticket_is_pending_again.md) |
 | `full_disk_reopens_answered_ticket` | fixed | [notes](bugs/full_disk_reopens_answered_ticket.md) |
 | `restored_inbox_stuck_behind_expired_answers` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
-| `second_inbox_reader_skips_answers_after_restore` | open | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
+| `second_inbox_reader_skips_answers_after_restore` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `answered_ticket_has_aliases_alone` | open | [notes](bugs/answered_ticket_has_aliases_alone.md) |
 | `full_disk_kills_gateway` | fixed | [notes](bugs/full_disk_kills_gateway.md) |
 | `full_disk_passes_for_damage` | fixed | [notes](bugs/full_disk_passes_for_damage.md) |
@@ -362,7 +363,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restarted_relay_never_learns_new_plan` | fixed | [notes](bugs/restarted_relay_never_learns_new_plan.md) |
 | `restore_after_epoch_skips_inbox_answers` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `restore_after_fast_time_lowers_serial` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
-| `restore_answers_ticket_twice` | open | [notes](bugs/restore_answers_ticket_twice.md) |
+| `restore_answers_ticket_twice` | fixed | [notes](bugs/restore_answers_ticket_twice.md) |
 | `restore_leaves_gap_in_every_inbox` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `restore_withholds_zone_set_aside_for_good` | fixed | [notes](bugs/restore_withholds_zone_set_aside_for_good.md) |
 | `restored_again_member_outvotes_saved_update` | fixed | [notes](bugs/restored_again_member_outvotes_saved_update.md) |
@@ -642,7 +643,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | fixed |  |
 | K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open; no fix is known |  |
-| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | open: `second_inbox_reader_skips_answers_after_restore` |  |
+| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | fixed | [notes](inboxes-after-a-restore.md) |
 | K33. An origin at version 0.2 goes back in time. A partial replica sees the fork only if the origin seals an earlier version than the one that it holds, and otherwise raises no `forked-history`. | [no fix is known](limits-without-a-fix.md) |  |
 | K34. A host has several search domains, or one with a wildcard, and a lookup misses. glibc or systemd-resolved tries the next domain, and gives the program another machine's address until the reply arrives. | [no fix is known](limits-without-a-fix.md) |  |
 | K35. An alias chain loops, passes 32 aliases or leaves all islands. The client gets NOERROR with only the aliases so far. | documented, and breaks no promise |  |

@@ -1,6 +1,6 @@
 # A ticket that was pending in a backup reaches its reader again after the restore
 
-Script: `restore_answers_ticket_twice`, in `checks/known/`. Found by the independent check of the operator's tools. **Open, and it has no fix from a backup alone.**
+Script: `restore_answers_ticket_twice`, in `checks/mended/`. Found by the independent check of the operator's tools. **Mended by [one refusal](../inboxes-after-a-restore.md).** The rest is as it stood before that.
 
 **How it shows.** In a blackout a host at Tharsis gets five tickets, and Tharsis is backed up. The link returns, and the host collects the five answers from its inbox. Tharsis is restored from the backup, and the host goes on reading from its last seq. The same five tickets come again, under new numbers. Read from 0, the inbox then has no numbers 1 to 5.
 

@@ -1,6 +1,6 @@
 # An inbox's second reader skipped answers after a restore
 
-Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a documented limit. **Open, and it has no fix within the promises.** The fix below was undone, with its test.
+Script: `second_inbox_reader_skips_answers_after_restore` (K32). It was a documented limit. **Mended by [a token for the epoch](../inboxes-after-a-restore.md).** The rest is as it stood before that. The fix below was undone, with its test.
 
 **How it showed.** Two readers had got to 5 and 20. After a restore the first read on, and the second then missed 15 of 30 new answers.
 

@@ -6,28 +6,36 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Turns an answer's place in its inbox into the seq that readers see. The two are equal unless the
- * island may have given out numbers that it no longer knows of: it has forgotten an idle inbox, or
- * was restored. The answers after that are then numbered on from wherever their first reader says
- * that it had got, so a reader that kept its place misses none. The state loop owns it.
+ * Turns an answer's place in its inbox into the seq that readers see. The island may have given out
+ * numbers that it no longer knows of. After a restore, it sends a reader who is past the backup's
+ * end back there. If it has only forgotten an idle inbox, it numbers on from the next reader's seq.
+ * The state loop owns it.
  */
 final class InboxNumbers {
   private static final byte[] RESTORED = TicketTable.RESTORED.key().toBytes();
   private static final long OPEN = -1;
 
-  /** A reader's numbers stay exact in JSON. */
-  private static final long MAX_SEQ = 1L << 52;
-
   /**
    * Places that are numbered one after another, up to the next run's first.
    *
    * @param lead how far each seq is above its place, or {@link #OPEN} until the run is first read
-   * @param restore the epoch of the island's last restore when the run began, or 0
+   * @param restore the epoch of the island's last restore when the run began or was first read, or
+   *     0
    */
   private record Run(long first, long lead, long restore) {}
+
+  /** A run that has numbers, and its last place. */
+  private record Numbered(Run run, long last) {
+    static final Numbered NOTHING = new Numbered(new Run(1, 0, 0), 0);
+
+    long lastSeq() {
+      return last + run.lead;
+    }
+  }
 
   /**
    * Where a read begins.
@@ -35,8 +43,9 @@ final class InboxNumbers {
    * @param after the place before the first to give
    * @param through the last place that has a number so far
    * @param resumes whether the reader must {@link #resume} the open run, once it gets there
+   * @param epoch that of the newest run with numbers, for the reader to send back
    */
-  record Start(long after, long through, boolean resumes) {}
+  record Start(long after, long through, boolean resumes, long epoch) {}
 
   private final Store store;
   private long restore;
@@ -76,41 +85,76 @@ final class InboxNumbers {
     return run.lead == OPEN ? OptionalLong.empty() : OptionalLong.of(place + run.lead);
   }
 
-  /** Where to read an inbox of this size for a reader that has had this seq. */
-  Start start(byte[] inbox, long size, long after) {
+  /**
+   * Where to read an inbox of this size for a reader that has had this seq. It refuses a seq that a
+   * restore may have given to another answer.
+   *
+   * @param epoch what the reader was told with that seq, if it says
+   */
+  Start start(byte[] inbox, long size, long after, OptionalLong epoch) {
     List<Run> runs = runs(inbox);
-    Run last = runs.getLast();
-    boolean resumes = last.lead == OPEN && mayHaveShown(last, after);
-    for (int i = 0; i < runs.size() && runs.get(i).lead != OPEN; i++) {
-      Run run = runs.get(i);
-      long end = i + 1 < runs.size() ? runs.get(i + 1).first - 1 : size;
-      if (after < end + run.lead) {
-        long through = last.lead == OPEN ? last.first - 1 : size;
-        return new Start(Math.max(run.first - 1, after - run.lead), through, resumes);
-      }
+    List<Numbered> numbered = numbered(runs, size);
+    Numbered newest = numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast();
+    boolean open = runs.getLast().lead == OPEN;
+    if (epoch.isPresent() && epoch.getAsLong() != newest.run.restore) {
+      // An epoch that this inbox never had is of a history whose beginning is unknown.
+      requireWithin(
+          numbered.stream()
+              .filter(each -> each.run.restore == epoch.getAsLong())
+              .findFirst()
+              .orElse(Numbered.NOTHING),
+          after);
+    } else if (restore != 0 && after > newest.lastSeq()) {
+      // Once this restore's answers have been read, such a seq may be from any earlier history.
+      requireWithin(open || newest.run.restore != restore ? newest : Numbered.NOTHING, after);
     }
-    if (restore != 0 && last.restore == restore && last.lead != OPEN && after > size + last.lead) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the island was restored, and this inbox now ends at %d: read it again from 0"
-              .formatted(size + last.lead));
-    }
-    return new Start(size, size, resumes);
+    long from =
+        numbered.stream()
+            .filter(each -> after < each.lastSeq())
+            .mapToLong(each -> Math.max(each.run.first - 1, after - each.run.lead))
+            .findFirst()
+            .orElse(newest.last);
+    return new Start(from, newest.last, open && mayResume(runs, after), newest.run.restore);
   }
 
-  /** Numbers the run that awaits a reader on from this seq. */
+  private static List<Numbered> numbered(List<Run> runs, long size) {
+    List<Numbered> numbered = new ArrayList<>();
+    for (int i = 0; i < runs.size() && runs.get(i).lead != OPEN; i++) {
+      numbered.add(
+          new Numbered(runs.get(i), i + 1 < runs.size() ? runs.get(i + 1).first - 1 : size));
+    }
+    return numbered;
+  }
+
+  private static void requireWithin(Numbered known, long after) {
+    if (after > known.lastSeq()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the island was restored, and numbers above %1$d now stand for other answers: read on with after=%1$d"
+              .formatted(known.lastSeq()),
+          Map.of("after", known.lastSeq(), "epoch", known.run.restore));
+    }
+  }
+
+  /** Numbers the run that awaits a reader, for one that has had this seq. */
   void resume(byte[] inbox, long seq) {
     List<Run> runs = runs(inbox);
-    Run open = runs.removeLast();
-    if (open.lead == OPEN && mayHaveShown(open, seq)) {
-      long least = runs.isEmpty() ? 0 : runs.getLast().lead;
-      runs.add(new Run(open.first, Math.max(least, seq + 1 - open.first), open.restore));
+    if (runs.getLast().lead == OPEN && mayResume(runs, seq)) {
+      long lead = Math.max(leadBeforeLast(runs), seq + 1 - runs.getLast().first);
+      runs.add(new Run(runs.removeLast().first, lead, restore));
       save(inbox, runs);
     }
   }
 
-  private boolean mayHaveShown(Run open, long seq) {
-    return seq >= 0 && seq <= (open.restore == 0 ? highestForgotten : MAX_SEQ);
+  /** After a restore the numbers go on from the backup's end, and so must the first reader. */
+  private boolean mayResume(List<Run> runs, long seq) {
+    return seq >= 0
+        && seq
+            <= (restore == 0 ? highestForgotten : runs.getLast().first - 1 + leadBeforeLast(runs));
+  }
+
+  private static long leadBeforeLast(List<Run> runs) {
+    return runs.size() == 1 ? 0 : runs.get(runs.size() - 2).lead;
   }
 
   void forget(byte[] inbox, long size) {

@@ -60,7 +60,7 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Looks at some of the counts of addresses and inboxes, to forget the idle ones. */
   record Sweep() implements TicketCommand {}
 
-  /** Has an inbox whose numbers may have been lost go on from its first reader's seq. */
+  /** Numbers the answers that await a reader, in an inbox whose numbers may have been lost. */
   record Resume(byte[] inbox, long seq) implements TicketCommand {}
 
   /** Sets how many tickets one address may have pending. */

@@ -10,6 +10,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -31,7 +32,7 @@ public final class TicketReader {
    * @param homeless its origin has refused a name of its chain, and so confirmed no denial
    */
   public record Slip(String id, Question question, long seq, boolean homeless) {
-    /** It is answered, in an inbox whose numbers are up to its first reader. */
+    /** It is answered, in an inbox whose numbers await a reader. */
     public static final long UNNUMBERED = -1;
 
     /**
@@ -47,6 +48,16 @@ public final class TicketReader {
 
   /** Tickets, and zones that hold whatever answered them. */
   public record Collected(List<Slip> slips, Zones zones) {}
+
+  /**
+   * How far a reader has read its inbox.
+   *
+   * @param epoch that of the page which gave that seq, if the reader has kept it
+   */
+  public record Place(long after, OptionalLong epoch) {}
+
+  /** A part of an inbox, and the epoch of its numbers. */
+  public record InboxPage(List<Slip> slips, Zones zones, long epoch) {}
 
   private final Tickets tickets;
   private final StateContext replica;
@@ -158,35 +169,36 @@ public final class TicketReader {
   }
 
   /** The requester's answered tickets that follow a seq, waiting this long for the first. */
-  public CompletableFuture<Collected> inbox(Requester requester, long after, long waitMs) {
-    return inbox(requester, after, waitMs, () -> true);
+  public CompletableFuture<InboxPage> inbox(Requester requester, long after, long waitMs) {
+    return inbox(requester, new Place(after, OptionalLong.empty()), waitMs, () -> true);
   }
 
   /** The same, but the wait ends and gives up its place soon after it is no longer wanted. */
-  public CompletableFuture<Collected> inbox(
-      Requester requester, long after, long waitMs, BooleanSupplier wanted) {
+  public CompletableFuture<InboxPage> inbox(
+      Requester requester, Place place, long waitMs, BooleanSupplier wanted) {
     long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
     byte[] inbox = requester.inbox();
-    return catchUp().thenComposeAsync(_ -> poll(inbox, after, deadline, wanted), replica.loop());
+    return catchUp().thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
   }
 
-  private CompletableFuture<Collected> poll(
-      byte[] inbox, long after, long deadline, BooleanSupplier wanted) {
+  private CompletableFuture<InboxPage> poll(
+      byte[] inbox, Place place, long deadline, BooleanSupplier wanted) {
     Counts counts = ticketStore().counts;
-    InboxNumbers.Start start = counts.numbers.start(inbox, counts.inboxSize(inbox), after);
+    InboxNumbers.Start start =
+        counts.numbers.start(inbox, counts.inboxSize(inbox), place.after, place.epoch);
     List<Ticket> page = ticketStore().inbox(inbox, start.after(), start.through(), MAX_PAGE);
     if (page.isEmpty() && start.resumes()) {
       return replica
-          .propose(new TicketCommand.Resume(inbox, after))
-          .thenComposeAsync(_ -> poll(inbox, after, deadline, wanted), replica.loop());
+          .propose(new TicketCommand.Resume(inbox, place.after))
+          .thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
     }
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
     return page.isEmpty() && leftMs > 0 && wanted.getAsBoolean()
         ? tickets
             .watchers
             .watch(inbox, leftMs, wanted)
-            .thenCompose(_ -> poll(inbox, after, deadline, wanted))
-        : collect(page);
+            .thenCompose(_ -> poll(inbox, place, deadline, wanted))
+        : collect(page).thenApply(found -> new InboxPage(found.slips, found.zones, start.epoch()));
   }
 
   /** Ends once an answered ticket has something to show, after this long, or if it cannot wait. */

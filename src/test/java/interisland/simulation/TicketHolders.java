@@ -31,6 +31,8 @@ final class TicketHolders {
           new Requester(InetAddress.ofLiteral("10.0.0.2"), null),
           new Requester(InetAddress.ofLiteral("10.0.0.2"), "a secret"));
 
+  private static final int SECOND_READERS_PAUSE = 7;
+
   private record Asked(Requester requester, Question question) {}
 
   private record Place(Requester requester, long seq) {}
@@ -62,10 +64,14 @@ final class TicketHolders {
   /** Tickets that their holder has found in its inbox. */
   private final Set<String> delivered = new HashSet<>();
 
-  /** The numbers to which an inbox has skipped. It may do so once for each restore. */
-  private final Map<Requester, Set<Long>> skips = new HashMap<>();
+  /** Readers that have had no reply since a restore. Only they go back, and only once. */
+  private final Set<Requester> unaware = new HashSet<>();
+
+  /** A second reader of each inbox, which calls seldom and sends back its epoch. */
+  private final Map<Requester, SecondReader> seconds = new HashMap<>();
 
   private int restores;
+  private int inboxReads;
 
   TicketHolders(Site site, Answers answers, Referee referee) {
     this.site = site;
@@ -84,13 +90,14 @@ final class TicketHolders {
 
   /**
    * A restore loses the tickets that its backup lacks, but must give no ID to another question.
-   * Readers know nothing of it, and go on from their last number.
+   * Readers know nothing of it, and call with their last number.
    */
   void restored(Set<String> inBackup) {
     ids.retainAll(inBackup);
     waiting.retainAll(inBackup);
     fulfilled.clear();
     Stream.of(latest, inboxes, places).forEach(Map::clear);
+    unaware.addAll(REQUESTERS);
     restores++;
   }
 
@@ -199,12 +206,8 @@ final class TicketHolders {
         collected -> {
           long seq = after;
           for (TicketReader.Slip slip : collected.slips()) {
-            Set<Long> skipped = skips.computeIfAbsent(requester, _ -> new HashSet<>());
-            if (slip.seq() != seq + 1) {
-              skipped.add(slip.seq());
-            }
             require(
-                slip.seq() > seq && skipped.size() <= restores,
+                slip.seq() == seq + 1,
                 () -> "the inbox on " + machine + " has a gap before " + slip);
             seq = slip.seq();
             delivered.add(slip.id());
@@ -212,7 +215,16 @@ final class TicketHolders {
           }
           require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
           readTo.merge(requester, seq, Math::max);
+          unaware.remove(requester);
+        },
+        refusal -> {
+          if (refusal.reason() == Refusal.Reason.CONFLICT && unaware.remove(requester)) {
+            readTo.put(requester, requireNonNull(refusal.figures().get("after")));
+          }
         });
+    if (++inboxReads % SECOND_READERS_PAUSE == 0) {
+      seconds.computeIfAbsent(requester, _ -> new SecondReader(requester, referee)).read(machine);
+    }
   }
 
   private void take(

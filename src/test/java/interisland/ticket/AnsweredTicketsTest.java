@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.KnownBug;
+import interisland.base.health.Refusal;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -12,8 +13,11 @@ import interisland.replication.partial.HeldNames;
 import interisland.replication.partial.wire.PartialCommand;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,24 +254,78 @@ class AnsweredTicketsTest {
         .toList();
   }
 
+  private TicketReader.InboxPage read(long after, long epoch) {
+    var place = new TicketReader.Place(after, OptionalLong.of(epoch));
+    return mars.replica.await(mars.counter.inbox(host(1), place, 0, () -> true));
+  }
+
+  private static void assertSentBack(ThrowingCallable reading, long after, long epoch) {
+    assertThatThrownBy(reading)
+        .isInstanceOfSatisfying(
+            Refusal.class,
+            refusal -> {
+              assertThat(refusal.reason()).isEqualTo(Refusal.Reason.CONFLICT);
+              assertThat(refusal.figures()).isEqualTo(Map.of("after", after, "epoch", epoch));
+            });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void aReaderThatWasPastTheBackupGetsEveryAnswerAfterARestore(int backedUp, @TempDir Path folder) {
+  void aReaderThatWasPastTheBackupIsSentBackToItsEnd(int backedUp, @TempDir Path folder) {
     answer(backedUp);
     restore(2);
-    assertThat(read(3)).isEmpty();
+    assertSentBack(() -> read(3), backedUp, 0);
     asked = 10;
     answer(4);
     mars.replica.restart(folder);
-    assertThat(read(3))
-        .containsExactly("4 n11.earth.", "5 n12.earth.", "6 n13.earth.", "7 n14.earth.");
-    assertThat(read(6)).containsExactly("7 n14.earth.");
+    assertSentBack(() -> read(3), backedUp, 0);
+    assertThat(read(backedUp))
+        .isEqualTo(
+            IntStream.rangeClosed(1, 4)
+                .mapToObj(i -> (backedUp + i) + " n1" + i + ".earth.")
+                .toList());
+    assertThat(read(backedUp + 3)).containsExactly((backedUp + 4) + " n14.earth.");
     assertThat(read(0)).hasSize(backedUp + 4);
 
     restore(3);
-    assertThat(read(9)).isEmpty();
+    assertSentBack(() -> read(9), backedUp + 4, 2);
     answer(1);
-    assertThat(read(9)).containsExactly("10 n15.earth.");
+    assertThat(read(backedUp + 4)).containsExactly((backedUp + 5) + " n15.earth.");
+  }
+
+  @Test
+  void aSecondReaderIsKnownByItsEpoch() {
+    answer(2);
+    restore(2);
+    answer(5);
+    assertThat(read(2, 0).epoch()).isEqualTo(2);
+
+    assertSentBack(() -> read(4, 0), 2, 0);
+    assertThat(read(2, 0).slips()).hasSize(5);
+    assertThat(read(4, 2).slips()).hasSize(3);
+  }
+
+  @Test
+  void aReaderThatSleptThroughTwoRestoresGoesBackToTheFirst() {
+    answer(2);
+    restore(2);
+    answer(3);
+    restore(3);
+    answer(1);
+    assertSentBack(() -> read(4), 2, 0);
+    assertThat(read(2)).hasSize(4);
+
+    restore(4);
+    assertSentBack(() -> read(4, 0), 2, 0);
+    assertSentBack(() -> read(7, 3), 6, 3);
+  }
+
+  @Test
+  void aReaderFromAHistoryThatTheBackupNeverHadStartsOver() {
+    answer(4);
+    restore(3);
+    assertSentBack(() -> read(3, 2), 0, 0);
+    assertThat(read(0, 2).slips()).hasSize(4);
   }
 
   @Test

@@ -10,6 +10,7 @@ import interisland.dtn.stream.Transport;
 import interisland.zone.Claim;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -396,7 +397,9 @@ class TicketsTest {
     AtomicBoolean wanted = new AtomicBoolean(true);
     var kept = mars.counter.inbox(host(1), 0, 300_000);
     for (int i = 1; i < InboxWatchers.MAX_PER_INBOX; i++) {
-      var _ = mars.counter.inbox(host(1), 0, 300_000, wanted::get);
+      var _ =
+          mars.counter.inbox(
+              host(1), new TicketReader.Place(0, OptionalLong.empty()), 300_000, wanted::get);
     }
     assertThatThrownBy(() -> mars.replica.await(mars.counter.inbox(host(1), 0, 1)))
         .hasMessageContaining("too many calls are waiting");

@@ -1,5 +1,7 @@
 package interisland.base.health;
 
+import java.util.Map;
+
 /**
  * A request that is turned down, with a message for the person who made it. Whoever throws it has
  * changed nothing.
@@ -25,10 +27,17 @@ public final class Refusal extends RuntimeException {
   }
 
   private final Reason reason;
+  private final Map<String, Long> figures;
 
   public Refusal(Reason reason, String message) {
+    this(reason, message, Map.of());
+  }
+
+  /** The figures are what a program needs to go on. */
+  public Refusal(Reason reason, String message, Map<String, Long> figures) {
     super(message, null, false, false);
     this.reason = reason;
+    this.figures = figures;
   }
 
   public static Refusal invalid(String message) {
@@ -37,6 +46,10 @@ public final class Refusal extends RuntimeException {
 
   public Reason reason() {
     return reason;
+  }
+
+  public Map<String, Long> figures() {
+    return figures;
   }
 
   @Override

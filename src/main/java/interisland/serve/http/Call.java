@@ -443,6 +443,7 @@ public final class Call implements AutoCloseable {
   public void refuse(Refusal refusal, Map<String, ?> details) throws IOException {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("error", refusal.getMessage());
+    body.putAll(refusal.figures());
     body.putAll(details);
     if (challenged) {
       setHeader("WWW-Authenticate", "Bearer");

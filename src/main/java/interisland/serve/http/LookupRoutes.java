@@ -18,6 +18,7 @@ import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Uses;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 import tools.jackson.databind.node.ArrayNode;
@@ -61,7 +62,7 @@ public final class LookupRoutes implements RouteGroup {
   public void addTo(Router router) {
     router.get("/v1/lookup", this::lookup, "name", "type", "confirm");
     router.get("/v1/tickets/*", this::ticket);
-    router.get("/v1/inbox", this::inbox, "after", "wait_s");
+    router.get("/v1/inbox", this::inbox, "after", "epoch", "wait_s");
   }
 
   private void lookup(Call call) throws IOException {
@@ -128,14 +129,21 @@ public final class LookupRoutes implements RouteGroup {
   private record Page(ObjectNode body, TicketReader.@Nullable Slip blocker) {}
 
   private Page page(Call call, Duration wait) {
-    TicketReader.Collected collected =
+    var place =
+        new TicketReader.Place(
+            call.count("after"),
+            call.parameter("epoch").isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(call.count("epoch")));
+    TicketReader.InboxPage collected =
         call.attend(
-            wanted -> counter.inbox(requester(call), call.count("after"), wait.toMillis(), wanted),
+            wanted -> counter.inbox(requester(call), place, wait.toMillis(), wanted),
             wait.plus(Call.PATIENCE));
     // The lookup networks may have changed during the wait.
     call.requireNetwork();
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode answers = body.putArray("answers");
+    body.put("epoch", collected.epoch());
     long bytes = 0;
     TicketReader.Slip held = null;
     // It goes on past a held entry, so that all the names which the page lacks are asked for.

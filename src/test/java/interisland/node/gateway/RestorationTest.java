@@ -175,7 +175,7 @@ class RestorationTest {
   }
 
   @Test
-  void aRebuiltIslandNumbersItsAnswersPastItsReadersPlaces() {
+  void aRebuiltIslandSendsItsReadersBackToTheStart() {
     open(
         form(ZONE, LEAP, List.of()),
         island -> {
@@ -184,10 +184,10 @@ class RestorationTest {
               interisland.ticket.Island.desk(island.tickets(), replica, replica.state.loop());
           String id = replica.await(desk.issue(host, EARTH, Type.NS, false)).id();
           replica.await(island.tickets().catchUp());
-          assertThat(
-                  replica
-                      .await(new TicketReader(island.tickets(), replica).inbox(host, 20, 0))
-                      .slips())
+          TicketReader reader = new TicketReader(island.tickets(), replica);
+          assertThatThrownBy(() -> replica.await(reader.inbox(host, 1, 0)))
+              .hasMessageContaining("after=0");
+          assertThat(replica.await(reader.inbox(host, 0, 0)).slips())
               .extracting(TicketReader.Slip::id)
               .containsExactly(id);
         });

@@ -1,4 +1,4 @@
-"""Input: Two clients read one inbox, each passing its last seq as `after`. The island is backed up. One reader then gets to seq 5
+"""Input: Two clients read one inbox, each passing its last seq as `after`, and the `epoch` that came with it. The island is backed up. One reader then gets to seq 5
 and the other to 20. The island is restored, and 30 new tickets are answered. The reader at 5 calls first, and then the one at 20.
 Fault: The new answers are numbered from 6, so the second reader gets 200 and only the last 15. Nothing tells it of the others.
 Right: Each reader gets all 30 answers, or its call is refused so that it knows to read from 0.
@@ -8,6 +8,7 @@ import sys
 from lab import *
 
 control = "--control" in sys.argv
+START = (0, None)
 
 
 def run(*words):
@@ -53,19 +54,21 @@ with scratch() as f:
 
         def read(place):
             """The tickets past a place, or None if the call is refused; and the new place."""
-            got = set()
+            got, (after, epoch) = set(), place
             for _ in range(100):
-                code, reply = call(f"/v1/inbox?after={place}")
+                code, reply = call(
+                    f"/v1/inbox?after={after}" + ("" if epoch is None else f"&epoch={epoch}")
+                )
                 if code != 200 or not reply["answers"]:
-                    return got if code == 200 else None, place
+                    return got if code == 200 else None, (after, epoch)
                 got |= {each["ticket"] for each in reply["answers"]}
-                place = reply["answers"][-1]["seq"]
+                after, epoch = reply["answers"][-1]["seq"], reply.get("epoch")
 
         step(order("tharsis", "backup", f / "backup"))
         miss("first", 5)
-        slow = read(0)[1]
+        slow = read(START)[1]
         miss("second", 15)
-        quick = read(0)[1]
+        quick = read(START)[1]
         lab.kill(tharsis)
         step(run("restore", f / "backup", lab.folder / "tharsis-1/node.toml", "--replace"))
         lab.run("start", "tharsis-1")
@@ -73,6 +76,6 @@ with scratch() as f:
         tickets, places, skipped = miss("new", 30), [quick if control else slow, quick], []
         for place in places:
             got = read(place)[0]
-            skipped.append(len(tickets - (got if got is not None else read(0)[0] or set())))
+            skipped.append(len(tickets - (got if got is not None else read(START)[0] or set())))
         print(f"the readers at {places} missed {skipped} of the 30 answers since the restore")
         sys.exit(1 if any(skipped) else 0)

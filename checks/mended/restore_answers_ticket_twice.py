@@ -1,10 +1,7 @@
 """Input: In a blackout a host at Tharsis gets five tickets, and Tharsis is backed up. The link returns, and the host collects
 the five answers from its inbox. Tharsis is restored from the backup, and the host goes on reading from its last seq.
 Fault: The same five tickets come again, under new numbers. Read from 0, the inbox then has no numbers 1 to 5.
-Right: Each ticket reaches its requester once.
-Promise: B17 and T3. The manual says that a restore loses later tickets, and not that it answers earlier ones again.
-Cause: The tickets are pending in the backup, so they are answered again. InboxNumbers.filled puts every answer after a restore
-in a run that is numbered on from its first reader's place, also those of tickets from before the backup.
+Right: The reader gets 409 with the backup's end, and drops what it had above that. It then has each ticket once, numbered 1 to 5.
 Run from the root of a checkout. Exits 1 while the fault is there. With --control the backup is taken after the answers."""
 import sys
 from lab import *
@@ -42,8 +39,14 @@ with scratch() as f:
         run("restore", f / "backup", lab.folder / "tharsis-1/node.toml", "--replace")
         lab.run("start", "tharsis-1")
         wait_for(answered, 60, "the answers after the restore")
-        got += call(f"/v1/inbox?after={got[-1]['seq']}&wait_s=5")[1]["answers"]
+        code, reply = call(f"/v1/inbox?after={got[-1]['seq']}&wait_s=5")
+        if code == 409:
+            end = json.loads(reply)["after"]
+            got = [each for each in got if each["seq"] <= end]
+            code, reply = call(f"/v1/inbox?after={end}&wait_s=5")
+        got += reply["answers"]
         print([(each["seq"], each["ticket"][:6]) for each in got])
         print("from 0:", [each["seq"] for each in call("/v1/inbox?after=0")[1]["answers"]])
         print(f"a reader that kept its place got {len(got)} answers to {len(tickets)} tickets")
-        sys.exit(0 if len(got) == len(tickets) else 1)
+        once = sorted(each["ticket"] for each in got) == sorted(tickets)
+        sys.exit(0 if once and [each["seq"] for each in got] == [1, 2, 3, 4, 5] else 1)
