@@ -27,6 +27,6 @@ public record Question(Name name, int type, boolean confirm) {
   /** Whether this answer is not good enough, and calls for a ticket. */
   public boolean isMissedBy(Answer answer, String island) {
     return answer.status() == Answer.Status.MISS
-        || (confirm && answer.status() == Answer.Status.NXDOMAIN && answer.endsAbroad(island));
+        || (confirm && answer.isAbsentAbroad(island));
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param zones each zone that the answer was read from, in the order of the chain
  * @param chain the name asked for, then each name that an alias led to
  * @param end the zone that the last name was read from, if it was
+ * @param uncut the zone above, if an apex was asked for its DS set and that zone showed no cut
  */
 public record Answer(
     Status status,
@@ -21,7 +22,8 @@ public record Answer(
     List<Rr> authority,
     List<Source> zones,
     List<Name> chain,
-    @Nullable Zone end) {
+    @Nullable Zone end,
+    @Nullable Zone uncut) {
   /** How a chain ended. */
   public enum Status {
     /** With records, or with an alias that is not followed further. */
@@ -53,9 +55,13 @@ public record Answer(
     return status == Status.MISS && chain.size() > 1;
   }
 
-  /** Whether the chain ended in a zone that an island other than this one could confirm. */
-  public boolean endsAbroad(String island) {
-    String origin = end == null ? island : end.info().origin();
+  /**
+   * Whether it rests on the absence of a name, or of a cut, from a zone that an island other than
+   * this one could confirm.
+   */
+  public boolean isAbsentAbroad(String island) {
+    Zone lacking = status == Status.NXDOMAIN ? end : status == Status.NODATA ? uncut : null;
+    String origin = lacking == null ? island : lacking.info().origin();
     return !origin.equals(island) && !origin.equals(LocalZones.ORIGIN);
   }
 

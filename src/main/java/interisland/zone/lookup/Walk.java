@@ -45,6 +45,9 @@ final class Walk {
   /** The zone whose SOA ends the answer section, if one does. */
   private @Nullable Zone answeredSoa;
 
+  /** The zone above an apex whose DS set was asked for, if it showed no cut. */
+  private @Nullable Zone uncut;
+
   /** The SOA that denies a type at an overridden name, if the chain ended so. */
   private @Nullable Rr overriddenDenial;
 
@@ -172,6 +175,7 @@ final class Walk {
     aroundFirst = null;
     firstSoa = null;
     overriddenDenial = null;
+    uncut = null;
   }
 
   boolean isStale() {
@@ -195,6 +199,10 @@ final class Walk {
   /** Before format 4, a chain that came back to a zone counted as ending in the one it had left. */
   @Nullable Zone endZone() {
     return last().zone;
+  }
+
+  @Nullable Zone uncut() {
+    return uncut;
   }
 
   ChainStep last() {
@@ -331,7 +339,11 @@ final class Walk {
       return zones.isUnlisted(link.name, above, link.length) ? null : zone;
     }
     Kind kind = find(parent, link);
-    return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0) ? parent : zone;
+    if (kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0)) {
+      return parent;
+    }
+    uncut = parent;
+    return zone;
   }
 
   /** Null if the zone cannot answer for the name yet. */

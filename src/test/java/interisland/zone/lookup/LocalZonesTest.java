@@ -42,7 +42,7 @@ class LocalZonesTest {
     rig.tables.installPartial(Name.ROOT, Rig.INFO, Rig.HEAD);
     assertThat(rig.ask(name, "PTR").getRcode()).isEqualTo(Rcode.NXDOMAIN);
     Answer answer = Lookup.answer(rig.tables.snapshot(), Name.of(name), Type.A, Rig.NOW);
-    assertThat(answer.endsAbroad("mars") || answer.stale()).isFalse();
+    assertThat(answer.isAbsentAbroad("mars") || answer.stale()).isFalse();
   }
 
   @Test

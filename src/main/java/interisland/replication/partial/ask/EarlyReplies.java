@@ -93,8 +93,12 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
   }
 
   private void settle(Origin origin, Early early) {
-    origin.settle(early.name);
     boolean confirms = !isAhead(origin, early) && !hasLeft(origin, early);
+    if (confirms) {
+      confirms = origin.answered(early.name);
+    } else {
+      origin.settle(early.name);
+    }
     listener.arrived(
         early.name, confirms ? Misses.arrival(replica, early.apex, early.name) : Arrival.OTHER);
   }

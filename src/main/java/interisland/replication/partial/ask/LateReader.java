@@ -1,4 +1,6 @@
 package interisland.replication.partial.ask;
+import java.util.ArrayList;
+import java.util.HashSet;
 
 import static java.util.Objects.requireNonNull;
 
@@ -92,8 +94,10 @@ record LateReader(
   }
 
   private void take(Origin origin, LateReply reply) {
-    // In format 3, an apex may come with the verdicts of both its zones.
-    Map<Name, Arrival> arrivals = new LinkedHashMap<>();
+    // An apex may come with the verdicts of both its zones.
+    Set<Name> seen = new HashSet<>();
+    List<HeldName> taken = new ArrayList<>();
+    List<HeldName> spoilt = new ArrayList<>();
     for (ReplySection section : reply.sections()) {
       Name apex = section.apex();
       Zone zone = replica.zones().snapshot().get(apex);
@@ -111,11 +115,10 @@ record LateReader(
         if (wanted == null || wanted.sentAt() == 0) {
           continue;
         }
-        boolean confirms =
-            zone != null
-                && zone.whole()
-                && !reply.hasTwoVerdicts(name)
-                && wanted.sentAt() <= reply.heard();
+        if (reply.hasTwoVerdicts(name) && seen.add(name)) {
+          origin.expectTwoAnswers(name);
+        }
+        boolean confirms = zone != null && zone.whole() && wanted.sentAt() <= reply.heard();
         if (confirms && early.confirmLate(origin, apex, name)) {
           continue;
         }
@@ -129,10 +132,7 @@ record LateReader(
           digest += ReplySection.digest(apex, name, item.verdict());
           holdings.put(new HeldName(apex, name), origin.island, replica.elapsed());
         }
-        arrivals.merge(
-            name,
-            right ? Misses.arrival(replica, apex, name) : Arrival.OTHER,
-            (first, second) -> first == second ? first : Arrival.OTHER);
+        (right ? taken : spoilt).add(new HeldName(apex, name));
       }
       if (shown) {
         drafts.setDigest(apex, digest);
@@ -140,15 +140,13 @@ record LateReader(
         section.items().forEach(item -> origin.forget(apex, item.name()));
       }
     }
-    settle(origin, arrivals);
-  }
-
-  private void settle(Origin origin, Map<Name, Arrival> arrivals) {
-    arrivals.forEach(
-        (name, arrival) -> {
-          origin.settle(name);
-          listener.arrived(name, arrival);
-        });
-    arrivals.clear();
+    for (HeldName held : taken) {
+      boolean ends = origin.answered(held.name());
+      listener.arrived(held.name(), ends ? Misses.arrival(replica, held.apex(), held.name()) : Arrival.OTHER);
+    }
+    for (HeldName held : spoilt) {
+      origin.settle(held.name());
+      listener.arrived(held.name(), Arrival.OTHER);
+    }
   }
 }

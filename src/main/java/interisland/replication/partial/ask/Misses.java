@@ -1,4 +1,6 @@
 package interisland.replication.partial.ask;
+import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Answer;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -26,10 +28,15 @@ public final class Misses {
   /**
    * What a verdict that has taken effect in this zone is to the name's tickets. It confirms nothing
    * while another zone denies the name here, since that zone has yet to hear of a new cut or of its
-   * own end.
+   * own end. Nor does an apex's own zone confirm that another origin has no cut for it.
    */
   static Arrival arrival(StateContext replica, Name apex, Name name) {
-    Zone shown = source(replica.zones().snapshot(), name);
+    Zones zones = replica.zones().snapshot();
+    Zone above = apex.equals(name) ? uncut(zones, name) : null;
+    if (above != null && !above.info().origin().equals(islandOf(zones, name))) {
+      return Arrival.OTHER;
+    }
+    Zone shown = source(zones, name);
     Verdict other = shown == null || shown.apex().equals(apex) ? null : shown.verdict(name);
     return other != null && other.kind() == Verdict.Kind.ABSENT ? Arrival.OTHER : Arrival.REPLY;
   }
@@ -51,9 +58,17 @@ public final class Misses {
 
   /** The name whose zone is missed: for the DS set of an apex, the zone above. */
   public static Name anchor(Zones zones, Name name, int type) {
-    return type == Type.DS && Delegations.missesParent(zones, name) && isSettled(zones, name)
+    return type == Type.DS
+            && (Delegations.missesParent(zones, name) || uncut(zones, name) != null)
+            && isSettled(zones, name)
         ? name.parent()
         : name;
+  }
+
+  /** The zone above, if the name is an apex that denies its own DS set for want of a cut there. */
+  private static @Nullable Zone uncut(Zones zones, Name name) {
+    Answer answer = zones.get(name) == null ? null : Lookup.answer(zones, name, Type.DS, 0);
+    return answer != null && answer.status() == Answer.Status.NODATA ? answer.uncut() : null;
   }
 
   /** A refusal ends all of a name's tickets, so no name is awaited from two zones at once. */

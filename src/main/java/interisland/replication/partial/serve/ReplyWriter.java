@@ -260,17 +260,15 @@ public final class ReplyWriter {
   }
 
   /**
-   * Of an apex's two zones, the one that is sealed first, if that is known. Were its verdict to end
-   * the wait, the name would be asked for again while the other is on its way (P7).
+   * Of an apex's two zones, the one that has a verdict while the other is held back. Only the
+   * other's may end the wait. If both have one, both answer, and the asker waits for both.
    */
   private @Nullable Zone shownSooner(List<Zone> homes) {
     if (homes.size() != 2 || !homes.stream().allMatch(Zone::whole)) {
       return null;
     }
-    return homes.stream()
-        .filter(zone -> !subscriber.zones().containsKey(zone.apex()) || isSettled(zone.apex()))
-        .min(Comparator.comparing(Zone::apex))
-        .orElse(null);
+    List<Zone> ready = homes.stream().filter(zone -> !subscriptions.isHeldBack(zone)).toList();
+    return ready.size() == 1 ? ready.getFirst() : null;
   }
 
   private void revisit(Subscription subscription) {
