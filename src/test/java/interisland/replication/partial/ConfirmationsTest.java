@@ -1,4 +1,7 @@
 package interisland.replication.partial;
+import interisland.zone.lookup.Answer;
+import interisland.zone.Claim;
+import org.xbill.DNS.Type;
 
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConfirmationsTest {
   private static final String NAME = "www.child.earth.";
   private static final String ADDRESS = NAME + " 30 IN A 192.0.2.80";
+  private static final Name CHILD = Name.of("child.earth.");
+  private static final String[] CUT = {
+    "+child.earth. 60 IN NS ns.test.", "+child.earth. 60 IN DS 1 13 2 " + "ab".repeat(32)
+  };
 
   private final Island.World world = new Island.World();
   private final Island earth = new Island(world, "earth");
@@ -59,6 +66,81 @@ class ConfirmationsTest {
     String ticket = mars.ask(host(1), "child.earth.", true);
     world.settle();
     assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.requestsSent()).isOne();
+  }
+
+  private String confirmDs(Island island) {
+    String id = island.replica.await(island.desk.issue(host(1), CHILD, Type.DS, true)).id();
+    island.replica.await(island.tickets.catchUp());
+    return id;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unknown", "partial", "whole"})
+  void aDsSetIsConfirmedOnlyOnceTheParentHasCaughtUp(String child) {
+    earth.create("earth.");
+    mars.copy(earth, "earth.");
+    earth.edit("earth.", CUT);
+    earth.create("child.earth.");
+    if (child.equals("whole")) {
+      mars.copy(earth, "child.earth.");
+    } else if (child.equals("partial")) {
+      mars.ask(host(2), NAME, true);
+      world.settle();
+    }
+    long before = mars.partials.requestsSent();
+    String ticket = confirmDs(mars);
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    mars.copy(earth, "earth.");
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.lookUp(CHILD, Type.DS).records()).hasSize(1);
+    assertThat(mars.partials.requestsSent()).isEqualTo(before + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"luna", "mars"})
+  void theParentsOriginConfirmsItWhoeverHasTheChild(String holder) {
+    Island luna = new Island(world, "luna");
+    List<Claim> claims =
+        List.of(
+            new Claim(Name.of("earth."), "earth", true), new Claim(CHILD, holder, true));
+    earth.create("earth.");
+    mars.replica.entry(() -> mars.zones.setClaims(claims));
+    mars.copy(earth, "earth.");
+    earth.edit("earth.", CUT);
+    if (holder.equals("luna")) {
+      luna.replica.entry(() -> luna.zones.setClaims(claims));
+      luna.create("child.earth.");
+      mars.replica.entry(
+          () -> mars.zones.installPartial(CHILD, luna.zone("child.earth.").info(), luna.zone("child.earth.").head()));
+    } else {
+      mars.create("child.earth.");
+    }
+    String ticket = confirmDs(mars);
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    mars.copy(earth, "earth.");
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.lookUp(CHILD, Type.DS).records()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void aZoneThatIsNotDelegatedDeniesItsDsSetAfterOneRequest(int bulk) {
+    earth.create("earth.");
+    earth.create(
+        "child.earth.",
+        IntStream.range(0, bulk).mapToObj("child.earth. 60 IN TXT %0200d"::formatted).toArray(String[]::new));
+    mars.copy(earth, "earth.");
+    String ticket = confirmDs(mars);
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.lookUp(CHILD, Type.DS).status()).isEqualTo(Answer.Status.NODATA);
     assertThat(mars.partials.requestsSent()).isOne();
   }
 
