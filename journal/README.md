@@ -472,7 +472,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `later-copy-over-a-fork` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
-| `override_of_outside_name_leaks_by_resolver` | open; a fix was undone | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
+| `override_of_outside_name_leaks_by_resolver` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `localhost_soa_is_taken_for_override` | fixed | [notes](bugs/localhost_soa_is_taken_for_override.md) |
 | `short_ttl_stays_expired_after_outage` | fixed | [notes](bugs/short_ttl_stays_expired_after_outage.md) |
@@ -598,7 +598,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preloaded_names_miss_after_split` | open | [notes](bugs/preloaded-names-miss-after-split.md) |
 | `preload_before_whole_copy_keeps_nothing` | open | [notes](bugs/preload-before-whole-copy-keeps-nothing.md) |
 | `refused_confirm_is_denied` | fixed | [notes](bugs/refused-confirm-is-denied.md) |
-| `confirmed_ds_of_new_zone_is_denied` | open; a fix failed | [notes](bugs/confirmed-ds-of-new-zone-is-denied.md) |
+| `confirmed_ds_of_new_zone_is_denied` | fixed | [notes](bugs/confirmed-ds-of-new-zone-is-denied.md) |
 | `renewal_after_restore_lets_older_file_delete_updates` | fixed | [notes](bugs/renewal_after_restore_lets_older_file_delete_updates.md) |
 | `missed_turn_hides_published_zone` | open | [notes](bugs/missed_turn_hides_published_zone.md) |
 | `move_over_one_way_link_waits_for_good` | open | [notes](bugs/move_over_one_way_link_waits_for_good.md) |

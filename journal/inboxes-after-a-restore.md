@@ -27,6 +27,7 @@ The `epoch` in a reply is that of the inbox's newest run with numbers. A reader'
 - The first draft gave the island's own epoch. That needs a stored list of the island's earlier epochs. The runs already are such a list, for just those epochs in which the inbox gave numbers.
 - Comparing epochs by size fails. Restore an early backup, and then a later one of the first life: a reader from the life in between has a smaller epoch than the newest, and different answers under the backup's own numbers.
   So an epoch that the inbox never had sends its reader back to 0.
+- The simulation first gave every inbox a second reader with an epoch, and left the first without. Seed 0 lost an answer: the second reader had opened the run. *Every* reader of a shared inbox must send the epoch.
 
 ## What it costs
 

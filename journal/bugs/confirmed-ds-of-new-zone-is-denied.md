@@ -1,6 +1,6 @@
 # A confirmation of a new zone's DS set is answered `nodata`
 
-Open. Script: `checks/known/confirmed_ds_of_new_zone_is_denied.py`. Found by the independent check of the fixes to confirmations, tickets and preloads. Version 0.3.0 has it too.
+Fixed; see the end. Script: `checks/mended/confirmed_ds_of_new_zone_is_denied.py`. Found by the independent check of the fixes to confirmations, tickets and preloads. Version 0.3.0 has it too.
 
 **Promise.** T7: with `confirm=true` a ticket waits for the serial of the origin's reply.
 
@@ -20,3 +20,20 @@ Open. Script: `checks/known/confirmed_ds_of_new_zone_is_denied.py`. Found by the
 - To make the parent's unasked verdict wait in `EarlyReplies` would let a pushed change end a request whose own reply has not come.
 
 **What a fix needs.** Both the wider `isMissedBy`, gated on format 4 for clients and commands alike, and a wait that ends only when both zones of an apex have reached their seals.
+
+## The fix
+
+The denial rests on the parent, which shows no cut, so the parent is what must be confirmed. The lookup reports that zone. If it is another island's, `confirm=true` is a miss, and the request goes to the parent's origin.
+That also covers a child of a third island, and one of the asker's own, which the first analysis had missed.
+
+An origin with both zones now marks both verdicts as answers. The asker already counted two answers for one name, but only in partial replicas. `EarlyReplies` and `LateReader` now count too, so the wait ends at the second seal, whichever that is.
+A pushed change is no answer, so it still ends no request. A zone that nobody delegates is denied after one round trip.
+
+**Wrong guesses.**
+
+- The first of the two answers woke the ticket as any other news does. By the time that wake ran, the second had ended the request, so the name was requested again. `Arrival.HALF` wakes without asking.
+- Whether the parent shows a cut was first found by a lookup. A reply's names are noted before its SOA is, so the lookup missed, and the child's origin confirmed for the parent's.
+
+**Tests.** Three in `ConfirmationsTest`, for a child that is unknown, partial, whole, a third island's, our own, undelegated or bulky. The simulation's story `Delegating` checks `CONFIRMED_DS_IS_NOT_DENIED`.
+
+**Cost.** A miss at an apex stays outstanding until both zones have answered. Its tickets are answered as soon as their own lookup is.

@@ -26,7 +26,6 @@ public record Question(Name name, int type, boolean confirm) {
 
   /** Whether this answer is not good enough, and calls for a ticket. */
   public boolean isMissedBy(Answer answer, String island) {
-    return answer.status() == Answer.Status.MISS
-        || (confirm && answer.isAbsentAbroad(island));
+    return answer.status() == Answer.Status.MISS || (confirm && answer.isAbsentAbroad(island));
   }
 }

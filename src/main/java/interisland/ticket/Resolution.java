@@ -149,6 +149,9 @@ final class Resolution {
             ? new Fate(answer.last(), false)
             : new Fate(null, true);
       }
+      if (arrival == Arrival.HALF) {
+        return new Fate(answer.last(), false);
+      }
       if (missing || arrival == Arrival.OTHER) {
         partials.want(answer.last(), question.type(), !missing);
         return new Fate(answer.last(), false);

@@ -1,4 +1,5 @@
 package interisland.simulation;
+import java.util.OptionalLong;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,7 +32,8 @@ final class TicketHolders {
           new Requester(InetAddress.ofLiteral("10.0.0.2"), null),
           new Requester(InetAddress.ofLiteral("10.0.0.2"), "a secret"));
 
-  private static final int SECOND_READERS_PAUSE = 7;
+  private static final Requester SHARED = REQUESTERS.getFirst();
+  private static final int SECOND_READERS_PAUSE = 3;
 
   private record Asked(Requester requester, Question question) {}
 
@@ -67,8 +69,10 @@ final class TicketHolders {
   /** Readers that have had no reply since a restore. Only they go back, and only once. */
   private final Set<Requester> unaware = new HashSet<>();
 
-  /** A second reader of each inbox, which calls seldom and sends back its epoch. */
-  private final Map<Requester, SecondReader> seconds = new HashMap<>();
+  /** It calls seldom. The first reader of its inbox must send back the epoch too. */
+  private final SecondReader second;
+
+  private OptionalLong sharedEpoch = OptionalLong.empty();
 
   private int restores;
   private int inboxReads;
@@ -77,6 +81,7 @@ final class TicketHolders {
     this.site = site;
     this.answers = answers;
     this.referee = referee;
+    second = new SecondReader(SHARED, referee);
   }
 
   int count() {
@@ -200,9 +205,11 @@ final class TicketHolders {
             ? Math.max(0, known - site.world.random.nextInt(3))
             : known;
     long waitMs = site.world.random.nextInt(4) == 0 ? 300 : 0;
+    boolean shared = requester.equals(SHARED);
+    var place = new TicketReader.Place(after, shared ? sharedEpoch : OptionalLong.empty());
     referee.expect(
         machine,
-        machine.gateway().counter().inbox(requester, after, waitMs),
+        machine.gateway().counter().inbox(requester, place, waitMs, () -> true),
         collected -> {
           long seq = after;
           for (TicketReader.Slip slip : collected.slips()) {
@@ -214,16 +221,22 @@ final class TicketHolders {
             take(machine, before, requester, slip, collected.zones());
           }
           require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
+          if (shared && seq >= readTo.getOrDefault(requester, 0L)) {
+            sharedEpoch = OptionalLong.of(collected.epoch());
+          }
           readTo.merge(requester, seq, Math::max);
           unaware.remove(requester);
         },
         refusal -> {
           if (refusal.reason() == Refusal.Reason.CONFLICT && unaware.remove(requester)) {
             readTo.put(requester, requireNonNull(refusal.figures().get("after")));
+            if (shared) {
+              sharedEpoch = OptionalLong.of(requireNonNull(refusal.figures().get("epoch")));
+            }
           }
         });
-    if (++inboxReads % SECOND_READERS_PAUSE == 0) {
-      seconds.computeIfAbsent(requester, _ -> new SecondReader(requester, referee)).read(machine);
+    if (shared && ++inboxReads % SECOND_READERS_PAUSE == 0) {
+      second.read(machine);
     }
   }
 

@@ -80,7 +80,9 @@ final class Trial {
         List.<Supplier<Story>>of(
             () -> new Move(sideZones),
             () -> new Hiding(sideZones),
-            () -> new Catalog(sideZones, servers))) {
+            () -> new Catalog(sideZones, servers),
+            () -> new Overriding(sideZones),
+            () -> new Delegating(sideZones))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());
       }

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
+import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -192,7 +193,12 @@ final class Fetcher {
     long beganAt = replica.clock().now();
     long successesAtStart = successes;
     return new Inquiry(
-            client, way, replica.zones().snapshot(), name, zone.zone().verdict(name) != null)
+            client,
+            way,
+            replica.zones().snapshot(),
+            name,
+            zone.zone().verdict(name) != null,
+            FormerOverrides.includes(replica, name))
         .run()
         .handleAsync(
             (finding, failure) -> {
@@ -206,8 +212,8 @@ final class Fetcher {
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              return OverrideFilter.repeatsOverride(replica, zone.apex, name, finding.verdict())
-                  ? look.fail("it repeats this island's override")
+              return OverrideFilter.repeatsOverride(replica, name, finding.verdict())
+                  ? look.confirmNothing()
                   : look.take(finding, failures)
                       .thenApply(
                           next ->
@@ -311,6 +317,11 @@ final class Fetcher {
             "%s failed %d times in a row, last for %s: %s. Held names are still served, and age"
                 .formatted(way.resolver(), FAILURES_AN_ALARM, name, cause);
       }
+      return confirmNothing();
+    }
+
+    /** A reply that repeats an override may be real, so it is no sign of a failing resolver. */
+    CompletableFuture<Agenda.Next> confirmNothing() {
       return held == null ? failNew() : store(Renewal.unchanged(name, held), retry());
     }
 

@@ -35,8 +35,10 @@ import org.xbill.DNS.Type;
  *
  * @param zones the island's, by which an override's denial is known
  * @param held if so, an expired reply for a type other than A counts as that type's failure
+ * @param wasOverridden whether a cache may still have a denial from an override that has ended
  */
-record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean held) {
+record Inquiry(
+    DnsClient client, WayOut way, Zones zones, Name name, boolean held, boolean wasOverridden) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
@@ -181,7 +183,7 @@ record Inquiry(DnsClient client, WayOut way, Zones zones, Name name, boolean hel
 
   /** An overridden name exists, so an override denies only types. */
   private void checkDenial(boolean absent, int type, @Nullable Rr soa) {
-    if (!absent && OverrideFilter.mayDeny(zones, name, type, soa)) {
+    if (!absent && OverrideFilter.mayDeny(zones, name, type, soa, wasOverridden)) {
       throw unsound("its denial may be that of this island's override");
     }
   }

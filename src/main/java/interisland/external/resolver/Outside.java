@@ -14,6 +14,7 @@ import interisland.external.xfr.MirroredTable;
 import interisland.federation.Federation;
 import interisland.origin.zones.Endings;
 import interisland.replication.partial.Partials;
+import interisland.replication.partial.ask.Misses;
 import interisland.replication.partial.serve.NameResolver;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +41,8 @@ import org.xbill.DNS.Type;
 public final class Outside implements StateModule<OutsideCommand>, NameResolver {
   public static final int MAX_WAYS = 100;
   private static final byte[] LEAD = Keyspace.OUTSIDE.key(4).toBytes();
+  private static final long FIRST_LOOK_MS = 3000;
+  private static final long POLL_MS = 20;
   private static final int TRIM_AT_ONCE = 500;
   private static final String FAILING_ALARM = "resolver-failing";
   private static final String FULL_ALARM = "resolver-full";
@@ -120,6 +124,34 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       zone.leap(
           Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP));
       partials.changed(apex, List.of());
+    }
+  }
+
+  /**
+   * Fetches a name that is about to be overridden, if a resolver here answers for it. Afterwards
+   * its real records could not be told from an override that repeats them. The future ends once the
+   * name is held or has failed, or after a few seconds.
+   */
+  public CompletableFuture<?> fetchBeforeOverride(Name name) {
+    Zone source = Misses.source(replica.zones().snapshot(), name);
+    if (source == null || !zones.containsKey(source.apex())) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    return replica
+        .propose(new OutsideCommand.Preload(List.of(name)))
+        .thenRunAsync(
+            () -> awaitFirstLook(source.apex(), name, FIRST_LOOK_MS, done), replica.loop())
+        .thenCompose(_ -> done);
+  }
+
+  private void awaitFirstLook(Name apex, Name name, long leftMs, CompletableFuture<Boolean> done) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null || zone.zone().verdict(name) != null ? null : zone.entry(name);
+    if (entry != null && entry.isSound() && leftMs > 0) {
+      replica.loop().schedule(POLL_MS, () -> awaitFirstLook(apex, name, leftMs - POLL_MS, done));
+    } else {
+      done.complete(true);
     }
   }
 

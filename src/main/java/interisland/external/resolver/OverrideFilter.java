@@ -7,11 +7,12 @@ import interisland.replication.partial.FormerOverrides;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
-import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Delegations;
-import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -20,29 +21,23 @@ final class OverrideFilter {
   private OverrideFilter() {}
 
   /**
-   * A site's resolver asks the gateway about names in the island's zones, delegated ones too. It
-   * may then have an override, or still have an earlier one, and neither must leave the island. It
-   * runs on the state loop.
+   * A site's resolver may ask the gateway about any name. It may then have an override, or still
+   * have an earlier one, and neither must leave the island. A resolver takes a set whole from one
+   * server, so a set with any other record is real. It runs on the state loop.
    */
-  static boolean repeatsOverride(StateContext replica, Name apex, Name name, Verdict verdict) {
+  static boolean repeatsOverride(StateContext replica, Name name, Verdict verdict) {
     Zones zones = replica.zones().snapshot();
-    Zone around = zones.enclosing(name);
-    if (around == null || around.apex().equals(apex)) {
-      return false;
-    }
-    for (Rr record : verdict.records()) {
-      if (FormerOverrides.includes(replica, record)) {
-        return true;
-      }
-      Answer own = Lookup.answer(zones, name, record.type(), replica.clock().now());
-      if (own.zones().stream()
-              .limit(1)
-              .anyMatch(first -> first.zone().apex().equals(Overrides.APEX))
-          && own.records().stream().anyMatch(each -> Arrays.equals(each.data(), record.data()))) {
-        return true;
-      }
-    }
-    return false;
+    List<Rr> own = Overrides.has(zones, name) ? Overrides.of(zones, name) : List.of();
+    Predicate<Rr> overrides =
+        record ->
+            FormerOverrides.includes(replica, record)
+                || own.stream()
+                    .anyMatch(
+                        each ->
+                            each.type() == record.type()
+                                && Arrays.equals(each.data(), record.data()));
+    return verdict.records().stream().collect(Collectors.groupingBy(Rr::type)).values().stream()
+        .anyMatch(set -> set.stream().allMatch(overrides));
   }
 
   /**
@@ -50,7 +45,8 @@ final class OverrideFilter {
    * that, as the name's real servers give their own. A denial without an SOA shows nothing, so it
    * is not believed while the name is overridden. Any thread may call.
    */
-  static boolean mayDeny(Zones zones, Name name, int type, @Nullable Rr soa) {
+  static boolean mayDeny(
+      Zones zones, Name name, int type, @Nullable Rr soa, boolean wasOverridden) {
     boolean overridden = Overrides.has(zones, name);
     if (soa == null) {
       return overridden;
@@ -62,7 +58,7 @@ final class OverrideFilter {
     }
     Zone around = zones.enclosing(name);
     if (overridden || around == null || Delegations.isResolvers(around)) {
-      return overridden;
+      return overridden || wasOverridden;
     }
     // The override may just have ended. Below a cut, the zone itself denies nothing but DS.
     Verdict verdict = around.verdict(name);

@@ -93,6 +93,9 @@ public final class NameRoutes implements RouteGroup {
             .toList();
     Overrides.check(name, records);
     Overrides.requireRoom(orders.read(() -> island.state().zones().snapshot()));
+    if (!records.isEmpty()) {
+      var _ = Call.await(orders.read(() -> island.outside().fetchBeforeOverride(name)));
+    }
     if (!orders.give(new PartialCommand.SetOverride(name, records)) && records.isEmpty()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, name + " has no override");
     }

@@ -11,17 +11,19 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.lookup.Overrides;
 import java.time.Duration;
+import java.util.List;
+import org.xbill.DNS.Type;
 
 /**
  * The overriding records that were replaced or removed, for as long as a resolver's cache may have
- * them. The state loop owns it, and it has rows from format 4 on.
+ * them. The state loop owns it.
  */
 public final class FormerOverrides {
   /** A resolver may keep a record past its TTL, and serve it while it looks again. */
   private static final long GRACE_MS = Duration.ofDays(1).toMillis();
 
   /** Keys are hashes, so looking at a few rows beside each new one keeps expired rows scarce. */
-  private static final int ROWS_SWEPT = 4;
+  private static final int ROWS_SWEPT = 8;
 
   private static final byte[] TABLE = Keyspace.OUTSIDE.key(9).toBytes();
 
@@ -33,7 +35,9 @@ public final class FormerOverrides {
     for (Rr record : Overrides.of(replica.zones().snapshot(), name)) {
       byte[] key = key(record);
       long until = replica.elapsed() + 1000L * record.ttl() + GRACE_MS;
-      store.put(key, Cbor.encode(Math.max(until, until(store, key))));
+      for (byte[] each : List.of(key, key(name))) {
+        store.put(each, Cbor.encode(Math.max(until, until(store, each))));
+      }
       for (Page.Row row : Page.read(store, key, Store.after(TABLE), ROWS_SWEPT).rows()) {
         if (Cbor.decode(row.value(), Long.class) < replica.elapsed()) {
           store.delete(row.key());
@@ -45,6 +49,15 @@ public final class FormerOverrides {
   /** For the leader: whether a cache may have this record, at any TTL, from an earlier override. */
   public static boolean includes(StateContext replica, Rr record) {
     return until(replica.store(), key(record)) >= replica.clock().elapsed();
+  }
+
+  /** The same for any of a name's overrides, and so for their denials of other types. */
+  public static boolean includes(StateContext replica, Name name) {
+    return until(replica.store(), key(name)) >= replica.clock().elapsed();
+  }
+
+  private static byte[] key(Name name) {
+    return key(new Rr(name, Type.ANY, 0, new byte[0]));
   }
 
   private static long until(Store store, byte[] key) {

@@ -454,11 +454,17 @@ public final class Partials implements StateModule<PartialCommand> {
     }
   }
 
+  /** An overridden name is never read, but could not be fetched again while the override stands. */
+  private boolean isNeeded(HeldName held) {
+    return subscriptions.isWatched(held.apex(), held.name())
+        || Overrides.has(replica.zones().snapshot(), held.name());
+  }
+
   private void letGo(HeldName held, boolean ordered) {
     Holdings.Holding holding = holdings.get(held);
     if (holding != null && !holding.origin().equals(replica.island())) {
       asking.expiry.letGo(holding, ordered);
-    } else if (holding != null && (ordered || !subscriptions.isWatched(held.apex(), held.name()))) {
+    } else if (holding != null && (ordered || !isNeeded(held))) {
       resolver.unused(held.apex(), held.name());
     }
   }

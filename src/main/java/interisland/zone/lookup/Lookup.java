@@ -44,7 +44,8 @@ public final class Lookup {
       long ageMs = walk.ageMs(zones, zone);
       sources.add(new Answer.Source(zone, serial, zone.info().isStaleAt(ageMs), ageMs));
     }
-    return new Answer(status, records, authority, sources, walk.chain(), walk.endZone(), walk.uncut());
+    return new Answer(
+        status, records, authority, sources, walk.chain(), walk.endZone(), walk.uncut());
   }
 
   private static RecordSink into(List<Rr> records, IntConsumer sized) {

@@ -3,7 +3,6 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -429,6 +428,7 @@ class OutsideTest {
 
   private void override(String text) {
     Rr record = RecordText.parse(text);
+    earth.replica.await(outside.fetchBeforeOverride(record.owner()));
     earth.replica.await(
         earth.replica.state.propose(
             new PartialCommand.SetOverride(record.owner(), List.of(record))));
@@ -462,20 +462,74 @@ class OutsideTest {
     assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.NODATA);
   }
 
+  private void endOverride(String name) {
+    earth.replica.await(
+        earth.replica.state.propose(new PartialCommand.SetOverride(Name.of(name), List.of())));
+  }
+
   @Test
-  @KnownBug("override_of_outside_name_leaks_by_resolver")
-  void theOverrideOfAnOutsideNameStaysOnItsIsland() {
+  void otherIslandsKeepTheRealRecordsOfAnOverriddenNameAndTheyAge() {
+    publish("time.earth. 5 IN A 10.0.0.9");
     override("time.earth. 300 IN A 10.7.7.7");
+    publish("time.earth. 300 IN A 10.7.7.7");
+    world.scheduler.runFor(2 * BOUND_MS);
+    fetch(mars, "time.earth.");
+    assertThat(mars.records("time.earth.")).containsExactly("time.earth. 30 IN A 10.0.0.9");
+    assertThat(alarms()).isEmpty();
+
+    endOverride("time.earth.");
+    world.scheduler.runFor(100_000);
+    assertThat(mars.records("time.earth.")).containsExactly("time.earth. 30 IN A 10.0.0.9");
+    publish("time.earth. 5 IN A 10.0.0.9");
+    world.scheduler.runFor(200_000);
+    assertThat(mars.records("time.earth.")).containsExactly("time.earth. 60 IN A 10.0.0.9");
+  }
+
+  @Test
+  void aSetWithARecordThatNoOverrideHasIsReal() {
+    override("time.earth. 300 IN A 10.7.7.7");
+    publish("time.earth. 5 IN A 10.7.7.7", "time.earth. 5 IN A 10.7.7.8");
+    world.scheduler.runFor(100_000);
+    fetch(mars, "time.earth.");
+    assertThat(mars.records("time.earth.")).hasSize(2);
+  }
+
+  @Test
+  void aCachedDenialOfAnOverrideThatHasEndedStaysOnItsIsland() {
+    override("www.earth. 300 IN A 10.7.7.7");
+    Rr ours = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
+    endOverride("www.earth.");
+    publish("www.earth. 5 IN A 10.0.0.1");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (request.getQuestion().getType() == Type.MX) {
+            reply.addRecord(ours.toDnsjava(), Section.AUTHORITY);
+          }
+          return List.of(reply);
+        };
+    world.scheduler.runFor(100_000);
+    fetch(mars, "www.earth.");
+    assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void theOverrideOfAnOutsideNameStaysOnItsIsland() {
+    broken.add("time.earth.");
+    override("time.earth. 300 IN A 10.7.7.7");
+    broken.clear();
     publish("time.earth. 300 IN A 10.7.7.7");
     String ticket = mars.ask("time.earth.");
     world.scheduler.runFor(100_000);
-    assertThat(mars.isAnswered(ticket)).as("override_of_outside_name_leaks_by_resolver").isFalse();
+    assertThat(mars.isAnswered(ticket)).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOverridesDenialOfATypeStaysOnItsIslandAndARealOneDoesNot(boolean withSoa) {
+    broken.add("www.earth.");
     override("www.earth. 300 IN A 10.7.7.7");
+    broken.clear();
     Rr ours = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
     Rr real = RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
     publish("www.earth. 5 IN A 10.0.0.1");

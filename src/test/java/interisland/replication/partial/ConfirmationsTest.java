@@ -1,18 +1,18 @@
 package interisland.replication.partial;
-import interisland.zone.lookup.Answer;
-import interisland.zone.Claim;
-import org.xbill.DNS.Type;
 
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.ticket.Island;
+import interisland.zone.Claim;
+import interisland.zone.lookup.Answer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
 
 /** Neither a refusal nor a reply from another zone confirms the denial that an old copy gives. */
 class ConfirmationsTest {
@@ -105,8 +105,7 @@ class ConfirmationsTest {
   void theParentsOriginConfirmsItWhoeverHasTheChild(String holder) {
     Island luna = new Island(world, "luna");
     List<Claim> claims =
-        List.of(
-            new Claim(Name.of("earth."), "earth", true), new Claim(CHILD, holder, true));
+        List.of(new Claim(Name.of("earth."), "earth", true), new Claim(CHILD, holder, true));
     earth.create("earth.");
     mars.replica.entry(() -> mars.zones.setClaims(claims));
     mars.copy(earth, "earth.");
@@ -115,7 +114,9 @@ class ConfirmationsTest {
       luna.replica.entry(() -> luna.zones.setClaims(claims));
       luna.create("child.earth.");
       mars.replica.entry(
-          () -> mars.zones.installPartial(CHILD, luna.zone("child.earth.").info(), luna.zone("child.earth.").head()));
+          () ->
+              mars.zones.installPartial(
+                  CHILD, luna.zone("child.earth.").info(), luna.zone("child.earth.").head()));
     } else {
       mars.create("child.earth.");
     }
@@ -135,7 +136,9 @@ class ConfirmationsTest {
     earth.create("earth.");
     earth.create(
         "child.earth.",
-        IntStream.range(0, bulk).mapToObj("child.earth. 60 IN TXT %0200d"::formatted).toArray(String[]::new));
+        IntStream.range(0, bulk)
+            .mapToObj("child.earth. 60 IN TXT %0200d"::formatted)
+            .toArray(String[]::new));
     mars.copy(earth, "earth.");
     String ticket = confirmDs(mars);
     world.settle();

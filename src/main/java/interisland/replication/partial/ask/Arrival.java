@@ -6,5 +6,7 @@ public enum Arrival {
   REPLY,
   /** The origin replied that it has no zone for the name. */
   NO_ZONE,
-  OTHER
+  OTHER,
+  /** One of an apex's two zones has answered. The name is still outstanding. */
+  HALF
 }

@@ -93,14 +93,12 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
   }
 
   private void settle(Origin origin, Early early) {
-    boolean confirms = !isAhead(origin, early) && !hasLeft(origin, early);
-    if (confirms) {
-      confirms = origin.answered(early.name);
-    } else {
+    if (isAhead(origin, early) || hasLeft(origin, early)) {
       origin.settle(early.name);
+      listener.arrived(early.name, Arrival.OTHER);
+    } else {
+      listener.arrived(early.name, origin.answered(early.apex, early.name));
     }
-    listener.arrived(
-        early.name, confirms ? Misses.arrival(replica, early.apex, early.name) : Arrival.OTHER);
   }
 
   /** The zone is gone or has another origin, so the reply confirms nothing that is shown. */

@@ -1,6 +1,4 @@
 package interisland.replication.partial.ask;
-import java.util.ArrayList;
-import java.util.HashSet;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,9 +10,9 @@ import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Zone;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -141,8 +139,7 @@ record LateReader(
       }
     }
     for (HeldName held : taken) {
-      boolean ends = origin.answered(held.name());
-      listener.arrived(held.name(), ends ? Misses.arrival(replica, held.apex(), held.name()) : Arrival.OTHER);
+      listener.arrived(held.name(), origin.answered(held.apex(), held.name()));
     }
     for (HeldName held : spoilt) {
       origin.settle(held.name());

@@ -1,6 +1,4 @@
 package interisland.replication.partial.ask;
-import interisland.zone.lookup.Lookup;
-import interisland.zone.lookup.Answer;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -9,7 +7,9 @@ import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.Lookup;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -65,10 +65,16 @@ public final class Misses {
         : name;
   }
 
-  /** The zone above, if the name is an apex that denies its own DS set for want of a cut there. */
+  /** The zone above, if the name is an apex for which that zone shows no cut. */
   private static @Nullable Zone uncut(Zones zones, Name name) {
-    Answer answer = zones.get(name) == null ? null : Lookup.answer(zones, name, Type.DS, 0);
-    return answer != null && answer.status() == Answer.Status.NODATA ? answer.uncut() : null;
+    boolean apex = !name.isRoot() && zones.get(name) != null && !isAwaited(zones, name);
+    Zone parent = apex ? zones.enclosing(name.parent()) : null;
+    Verdict verdict = parent == null ? null : parent.verdict(name);
+    return verdict == null
+            || (verdict.kind() == Verdict.Kind.DELEGATED
+                && verdict.records().getFirst().owner().equals(name))
+        ? null
+        : parent;
   }
 
   /** A refusal ends all of a name's tickets, so no name is awaited from two zones at once. */

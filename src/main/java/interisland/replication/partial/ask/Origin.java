@@ -151,15 +151,15 @@ public final class Origin {
     }
   }
 
-  /** Notes that an answer has taken effect, and returns whether it ends the name's wait. */
-  boolean answered(Name name) {
+  /** Notes that a zone's answer has taken effect, and returns what that is to the name's tickets. */
+  Arrival answered(Name apex, Name name) {
     Wanted wanted = wanted(name);
     if (wanted != null && wanted.twoAnswers) {
       put(name, wanted.sent(wanted.sentAt));
-      return false;
+      return Arrival.HALF;
     }
     settle(name, wanted);
-    return true;
+    return Misses.arrival(replica, apex, name);
   }
 
   void forget(Name apex, Name name) {

@@ -480,9 +480,7 @@ final class ReplyReader {
       }
     }
     if (item.asked()) {
-      boolean ends = origin.answered(item.name());
-      listener.arrived(
-          item.name(), ends ? Misses.arrival(replica, held.apex(), item.name()) : Arrival.OTHER);
+      listener.arrived(item.name(), origin.answered(held.apex(), item.name()));
     } else if (added && item.verdict() != null && origin.isOutstanding(item.name())) {
       listener.arrived(item.name(), Arrival.OTHER);
     }

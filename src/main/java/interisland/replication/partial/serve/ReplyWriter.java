@@ -23,7 +23,6 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
