@@ -27,12 +27,13 @@ The `epoch` in a reply is that of the inbox's newest run with numbers. A reader'
 - The first draft gave the island's own epoch. That needs a stored list of the island's earlier epochs. The runs already are such a list, for just those epochs in which the inbox gave numbers.
 - Comparing epochs by size fails. Restore an early backup, and then a later one of the first life: a reader from the life in between has a smaller epoch than the newest, and different answers under the backup's own numbers.
   So an epoch that the inbox never had sends its reader back to 0.
-- The simulation first gave every inbox a second reader with an epoch, and left the first without. Seed 0 lost an answer: the second reader had opened the run. *Every* reader of a shared inbox must send the epoch.
+- An inbox that is forgotten after 180 idle days looks like one that a backup lacks, and the first version refused its reader too. The simulation's seed 0, a restore and then 380 days of exile, showed that this broke an older promise.
+  A restore now starts the sweeps over, so the two cannot be confused for 180 days. After that a forgotten inbox goes on from its reader, as before.
 
 ## What it costs
 
 - A client must handle 409. One that ignores it gets no answers, where it used to get some.
-- On an island that was ever restored, an inbox that was forgotten after 180 idle days also starts with one refusal, since the two cases look alike.
+- A restore puts off the forgetting of idle requesters by up to 180 days.
 - Without `epoch`, a second reader that calls after the first has gone on is refused only if it is past the inbox's end. Its call is the same as the first reader's would be.
 
 ## Tests

@@ -82,6 +82,18 @@ final class Counts {
     return place;
   }
 
+  /**
+   * Starts the sweeps over. No inbox is then forgotten for a whole pause, so in that time a reader
+   * past an inbox's end can only be from the history that the restore lost.
+   */
+  void restored(long epoch) {
+    numbers.restored(epoch);
+    numbers.highestForgotten = 0;
+    sweptAt = 0;
+    cursor = FIRST;
+    store.delete(SWEEP);
+  }
+
   boolean isSweepDue(long elapsed) {
     return elapsed - sweptAt > SWEEP_PAUSE_MS;
   }

@@ -50,7 +50,7 @@ final class InboxNumbers {
   private final Store store;
   private long restore;
 
-  /** The highest seq of any inbox that was forgotten. {@link Counts} stores it. */
+  /** The highest seq of any inbox forgotten since the last restore. {@link Counts} stores it. */
   long highestForgotten;
 
   InboxNumbers(Store store) {
@@ -96,6 +96,9 @@ final class InboxNumbers {
     List<Numbered> numbered = numbered(runs, size);
     Numbered newest = numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast();
     boolean open = runs.getLast().lead == OPEN;
+    if (newest.last == 0 && after <= highestForgotten) {
+      return new Start(0, 0, open, after == 0 ? 0 : restore);
+    }
     if (epoch.isPresent() && epoch.getAsLong() != newest.run.restore) {
       // An epoch that this inbox never had is of a history whose beginning is unknown.
       requireWithin(
@@ -148,9 +151,9 @@ final class InboxNumbers {
 
   /** After a restore the numbers go on from the backup's end, and so must the first reader. */
   private boolean mayResume(List<Run> runs, long seq) {
-    return seq >= 0
-        && seq
-            <= (restore == 0 ? highestForgotten : runs.getLast().first - 1 + leadBeforeLast(runs));
+    long end =
+        runs.size() == 1 ? highestForgotten : runs.getLast().first - 1 + leadBeforeLast(runs);
+    return seq >= 0 && seq <= end;
   }
 
   private static long leadBeforeLast(List<Run> runs) {

@@ -105,7 +105,7 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   /** At a restore, once the new epoch has begun. Readers may have had answers that it lacks. */
   public void restored() {
-    ticketStore().counts.numbers.restored(replica.epoch());
+    ticketStore().counts.restored(replica.epoch());
   }
 
   /** From now on, nobody without this secret can work out the IDs that this node gives out anew. */

@@ -1,5 +1,4 @@
 package interisland.simulation;
-import java.util.OptionalLong;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

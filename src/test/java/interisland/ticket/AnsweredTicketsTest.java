@@ -245,7 +245,7 @@ class AnsweredTicketsTest {
   }
 
   private void restore(long epoch) {
-    mars.replica.entry(() -> mars.tickets.ticketStore().counts.numbers.restored(epoch));
+    mars.replica.entry(() -> mars.tickets.ticketStore().counts.restored(epoch));
   }
 
   private List<String> read(long after) {

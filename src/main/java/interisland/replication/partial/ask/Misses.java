@@ -7,9 +7,7 @@ import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
-import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Delegations;
-import interisland.zone.lookup.Lookup;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 

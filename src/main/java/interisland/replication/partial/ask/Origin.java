@@ -151,7 +151,9 @@ public final class Origin {
     }
   }
 
-  /** Notes that a zone's answer has taken effect, and returns what that is to the name's tickets. */
+  /**
+   * Notes that a zone's answer has taken effect, and returns what that is to the name's tickets.
+   */
   Arrival answered(Name apex, Name name) {
     Wanted wanted = wanted(name);
     if (wanted != null && wanted.twoAnswers) {
