@@ -59,6 +59,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
+| [inboxes-after-a-restore](inboxes-after-a-restore.md) | one refusal, and an epoch for readers that share an inbox |
 | [answered-tickets](answered-tickets.md) | keeping a ticket answered, and inboxes after a restore |
 | [floods](floods.md) | floods of misses |
 | [turns](turns.md) | whose request goes first, and when a reply is expected |
@@ -147,6 +148,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 
 | bug | state | |
 |---|---|---|
+| `lost_link_local_resolver_kills_island` | fixed | [notes](bugs/lost_link_local_resolver_kills_island.md) |
+| `init_root_suffix_blocks_resolver` | fixed | [notes](bugs/init_root_suffix_blocks_resolver.md) |
+| `forward_zone_rejects_outside_denial` | fixed | [notes](bugs/forward_zone_rejects_outside_denial.md) |
+| `remains_ignore_iterator_status` | no harm found | [notes](bugs/remains_ignore_iterator_status.md) |
 | `override_races_with_state` | fixed | [notes](bugs/override_races_with_state.md) |
 | `flipped_bit_loses_tickets_in_silence` | fixed | [notes](bugs/flipped_bit_loses_tickets_in_silence.md) |
 | `damaged_write_ahead_file_enters_checkpoints` | fixed | [notes](bugs/damaged_write_ahead_file_enters_checkpoints.md) |
@@ -224,7 +229,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `answered_ticket_is_pending_again` | fixed | [notes](bugs/answered_ticket_is_pending_again.md) |
 | `full_disk_reopens_answered_ticket` | fixed | [notes](bugs/full_disk_reopens_answered_ticket.md) |
 | `restored_inbox_stuck_behind_expired_answers` | fixed | [notes](bugs/restored_inbox_stuck_behind_expired_answers.md) |
-| `second_inbox_reader_skips_answers_after_restore` | open | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
+| `second_inbox_reader_skips_answers_after_restore` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `answered_ticket_has_aliases_alone` | open | [notes](bugs/answered_ticket_has_aliases_alone.md) |
 | `full_disk_kills_gateway` | fixed | [notes](bugs/full_disk_kills_gateway.md) |
 | `full_disk_passes_for_damage` | fixed | [notes](bugs/full_disk_passes_for_damage.md) |
@@ -358,7 +363,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restarted_relay_never_learns_new_plan` | fixed | [notes](bugs/restarted_relay_never_learns_new_plan.md) |
 | `restore_after_epoch_skips_inbox_answers` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `restore_after_fast_time_lowers_serial` | fixed | [notes](bugs/backup_under_fast_clock_cannot_be_restored.md) |
-| `restore_answers_ticket_twice` | open | [notes](bugs/restore_answers_ticket_twice.md) |
+| `restore_answers_ticket_twice` | fixed | [notes](bugs/restore_answers_ticket_twice.md) |
 | `restore_leaves_gap_in_every_inbox` | fixed | [notes](bugs/second_inbox_reader_skips_answers_after_restore.md) |
 | `restore_withholds_zone_set_aside_for_good` | fixed | [notes](bugs/restore_withholds_zone_set_aside_for_good.md) |
 | `restored_again_member_outvotes_saved_update` | fixed | [notes](bugs/restored_again_member_outvotes_saved_update.md) |
@@ -467,7 +472,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `later-copy-over-a-fork` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
-| `override_of_outside_name_leaks_by_resolver` | open; a fix was undone | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
+| `override_of_outside_name_leaks_by_resolver` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `localhost_soa_is_taken_for_override` | fixed | [notes](bugs/localhost_soa_is_taken_for_override.md) |
 | `short_ttl_stays_expired_after_outage` | fixed | [notes](bugs/short_ttl_stays_expired_after_outage.md) |
@@ -593,7 +598,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preloaded_names_miss_after_split` | open | [notes](bugs/preloaded-names-miss-after-split.md) |
 | `preload_before_whole_copy_keeps_nothing` | open | [notes](bugs/preload-before-whole-copy-keeps-nothing.md) |
 | `refused_confirm_is_denied` | fixed | [notes](bugs/refused-confirm-is-denied.md) |
-| `confirmed_ds_of_new_zone_is_denied` | open; a fix failed | [notes](bugs/confirmed-ds-of-new-zone-is-denied.md) |
+| `confirmed_ds_of_new_zone_is_denied` | fixed | [notes](bugs/confirmed-ds-of-new-zone-is-denied.md) |
 | `renewal_after_restore_lets_older_file_delete_updates` | fixed | [notes](bugs/renewal_after_restore_lets_older_file_delete_updates.md) |
 | `missed_turn_hides_published_zone` | open | [notes](bugs/missed_turn_hides_published_zone.md) |
 | `move_over_one_way_link_waits_for_good` | open | [notes](bugs/move_over_one_way_link_waits_for_good.md) |
@@ -638,7 +643,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K29. A leader whose state has gone wrong sends data to other islands before it is outvoted. What it sent is not taken back. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K30. An answered ticket's own name stops being held, as after `unsubscribe`, `names drop` or an adoption. The ticket goes back from 200 to 202 (pending) until the name is fetched again. | fixed |  |
 | K31. An alias moves after its ticket was answered. The ticket gives 200 with the aliases alone and no final records, and the new target is asked for only when the leader's walk reaches it (seven minutes for a million tickets). | open; no fix is known |  |
-| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | open: `second_inbox_reader_skips_answers_after_restore` |  |
+| K32. Two clients read one inbox across a restore. New answers are numbered on from the first reader's place, so a reader that was further on gets 409 only while the inbox ends before its place. | fixed | [notes](inboxes-after-a-restore.md) |
 | K33. An origin at version 0.2 goes back in time. A partial replica sees the fork only if the origin seals an earlier version than the one that it holds, and otherwise raises no `forked-history`. | [no fix is known](limits-without-a-fix.md) |  |
 | K34. A host has several search domains, or one with a wildcard, and a lookup misses. glibc or systemd-resolved tries the next domain, and gives the program another machine's address until the reply arrives. | [no fix is known](limits-without-a-fix.md) |  |
 | K35. An alias chain loops, passes 32 aliases or leaves all islands. The client gets NOERROR with only the aliases so far. | documented, and breaks no promise |  |

@@ -194,21 +194,6 @@ class KnownBugsTest {
     world.run(10_000);
   }
 
-  private void raiseSerial(int serial) {
-    apply(new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa())));
-    world.run(10_000);
-    assertThat(shownSerials()).containsExactly(serial);
-    assertThat(sequenceAtMars()).isOne();
-  }
-
-  /** Empty if Earth withholds its zone. */
-  private List<Integer> shownSerials() {
-    Answer answer = lookUp(machine("earth"));
-    return answer.status() == Answer.Status.OK
-        ? List.of(answer.zones().getFirst().serial())
-        : List.of();
-  }
-
   private Answer lookUp(Machine machine) {
     Zones zones = world.await(machine.gateway().fence().read()).zones();
     return Hosts.lookUp(machine, zones, new Question(WWW, Type.A, false));

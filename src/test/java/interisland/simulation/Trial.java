@@ -87,6 +87,8 @@ final class Trial {
             () -> new Move(sideZones),
             () -> new Hiding(sideZones),
             () -> new Catalog(sideZones, servers),
+            () -> new Overriding(sideZones),
+            () -> new Delegating(sideZones),
             () -> new Filing(this, sideZones))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());

@@ -1,16 +1,16 @@
 package interisland.node.recovery;
 
-import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
+import interisland.zone.file.Base;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-/** Neither a load nor the end of a move discards acknowledged updates, unless it is forced to. */
+/** No load undoes an update that its file has not seen, unless that very load is forced. */
 class KeptUpdatesIT {
   private static final String LAPTOP = "laptop.farm.earth.";
   private static final String BARN = "barn A 10.0.0.1";
@@ -26,14 +26,18 @@ class KeptUpdatesIT {
 
       for (int serial : new int[] {4, 100}) {
         assertThat(lab.command("zone", "load", farm(drill, serial, BARN)).err())
-            .contains("undo 2 change", "- " + LAPTOP, "+ barn.farm.earth.");
+            .contains("names no base", "last at serial 4", "delete 1 records and add 1");
       }
       assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
 
-      lab.command("zone", "load", farm(drill, 100, "laptop A 10.9.9.9", "shed TXT tools")).ok();
+      String stale = lab.command("zone", "export", "farm.earth.").ok();
       drill.add("earth-1", "tablet.farm.earth.");
-      lab.command("zone", "load", farm(drill, 200, BARN), "--force").ok();
-      assertThat(lab.command("zone", "load", farm(drill, 201)).ok()).contains("- barn.farm.earth.");
+      assertThat(lab.command("zone", "load", save(drill, stale)).err())
+          .contains("base is from serial 4", "at serial 5");
+
+      lab.command("zone", "load", farm(drill, 200, BARN, "laptop A 10.9.9.9"), "--force").ok();
+      assertThat(lab.command("zone", "load", farm(drill, 201)).err()).contains("names no base");
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
     }
   }
 
@@ -49,7 +53,7 @@ class KeptUpdatesIT {
       lab.command("zone", "load", edited).ok();
 
       assertThat(lab.command("zone", "load", farm(drill, 100, BARN)).err())
-          .contains("undo 1 change", "- " + LAPTOP);
+          .contains("names no base");
       assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
     }
   }
@@ -63,106 +67,59 @@ class KeptUpdatesIT {
       restore(drill);
 
       assertThat(lab.command("zone", "load", farm(drill, 2_000_000_000, BARN)).err())
-          .contains("no longer goes back to its last load");
+          .contains("names no base");
       String export = lab.command("zone", "export", "farm.earth.").ok();
       Path edited = Files.writeString(drill.file("edited"), export + "a.farm.earth. 60 TXT a\n");
       lab.command("zone", "load", edited).ok();
       assertThat(lab.command("zone", "load", farm(drill, 2_000_000_000, BARN)).err())
-          .contains("no longer goes back to its last load");
+          .contains("names no base");
       assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
 
-      lab.command("zone", "load", farm(drill, 2_000_000_000, BARN), "--force").ok();
-      lab.command("zone", "load", farm(drill, 2_000_000_001)).ok();
+      lab.command("zone", "load", farm(drill, 1, BARN), "--force").ok();
+      assertThat(lab.command("zone", "load", farm(drill, 2_000_000_001)).err())
+          .contains("names no base");
     }
   }
 
   @Test
-  void aZoneThatHasMovedIsRemovedOnlyOnceAnExportHasItsLastUpdate() throws Exception {
-    try (Drill drill = Drill.up("remove-moved", 1, 1)) {
+  void anExportIsLoadedAgainAndAgainHoweverItIsSavedOrSigned() throws Exception {
+    try (Drill drill = Drill.alone("load-by-base", 1)) {
       RunningLab lab = drill.lab();
-      lab.command("zone", "add", farm(drill, 1), "--island=earth").ok();
-      lab.command("zone", "export", "farm.earth.", "--island=earth").ok();
+      lab.command("zone", "add", farm(drill, 1)).ok();
       drill.add("earth-1", LAPTOP);
-      drill.add("earth-1", "new.library.earth.");
-      String entry =
-          lab.command("party", "export", "tharsis", "--island=earth")
-              .ok()
-              .replace("[\"tharsis.\"]", "[\"tharsis.\", \"farm.earth.\", \"library.earth.\"]");
-      Path moved = Files.writeString(drill.file("party.toml"), entry);
-      lab.command("party", "add", moved, "--island=earth").ok();
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      String saved = "\uFEFF" + export.replace(" 2 600 ", " 10 600 ").replace("\n", "\r\n");
+      assertThat(lab.command("zone", "load", save(drill, saved)).ok()).contains("serial 10");
 
-      String toAFullDisk = "\"$0\" zone export farm.earth. --island=earth --dir \"$1\" >/dev/full";
-      assertThat(Shell.run("sh", "-c", toAFullDisk, Shell.LAUNCHER, lab.lab().folder()).status())
-          .isOne();
-      assertThat(lab.command("zone", "remove", "farm.earth.", "--island=earth").err())
-          .contains("has moved to tharsis", "since it was last exported");
-      assertThat(lab.command("zone", "export", "farm.earth.", "--island=earth").ok())
-          .contains(LAPTOP);
-      lab.command("zone", "remove", "farm.earth.", "--island=earth").ok();
-      lab.command("zone", "remove", "library.earth.", "--force", "--island=earth").ok();
+      String base = export.lines().findFirst().orElseThrow().substring(Base.MARK.length());
+      Path signed =
+          save(drill, export.replace(Base.MARK + base, "").replace(" 2 600 ", " 11 600 "));
+      assertThat(lab.command("zone", "load", signed).err()).contains("signer", "--base");
+      assertThat(lab.command("zone", "load", signed, "--base=2").err()).contains("not a base");
+      assertThat(lab.command("zone", "load", signed, "--base", base).ok()).contains("serial 11");
+
+      lab.command("zone", "remove", "farm.earth.").ok();
+      lab.command("zone", "add", save(drill, export)).ok();
+      assertThat(lab.command("zone", "load", farm(drill, 100)).err()).contains("names no base");
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
     }
   }
 
   @Test
-  void aRestoreInAMoveLeavesTheExportToBeMadeAndTheUpdatesGuarded() throws Exception {
-    try (Drill drill = Drill.up("restore-in-move", 1, 1)) {
+  void aZoneThatIsKeptInFilesTakesAnyFileAndNoUpdate() throws Exception {
+    try (Drill drill = Drill.alone("no-updates", 1)) {
       RunningLab lab = drill.lab();
-      drill.add("earth-1", "new.library.earth.");
-      moveLibrary(drill);
-      restore(drill);
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      lab.command("zone", "set", "farm.earth.", "--no-updates").ok();
+      assertThat(lab.command("update", "--zone=farm.earth.", "--add=a.farm.earth. 60 TXT a").err())
+          .contains("takes no updates");
+      lab.command("zone", "load", farm(drill, 10, BARN)).ok();
 
-      assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
-          .contains("has moved to tharsis", "since it was last exported");
-      assertThat(lab.command("zone", "export", "library.earth.", "--island=earth").ok())
-          .contains("new.library.earth.");
-      lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
-    }
-  }
-
-  @Test
-  void aRemovalAfterARestoreAdvisesNoLoadOverWhatTheNewIslandHasLoaded() throws Exception {
-    try (Drill drill = Drill.up("restore-late-in-move", 1, 1)) {
-      RunningLab lab = drill.lab();
-      moveLibrary(drill);
-      String export = lab.command("zone", "export", "library.earth.", "--island=earth").ok();
-      Path file = Files.writeString(drill.file("library"), export);
-      eventually(() -> lab.command("zone", "add", file, "--island=tharsis").ok());
-      Files.writeString(file, export + "new.library.earth. 60 TXT new\n");
-      lab.command("zone", "load", file, "--island=tharsis").ok();
-      restore(drill);
-
-      assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
-          .contains("this island was restored", "`zone load --dry-run`", "an export made there")
-          .doesNotContain("load that file");
-      Files.writeString(
-          file, lab.command("zone", "export", "library.earth.", "--island=earth").ok());
-      assertThat(lab.command("zone", "load", file, "--dry-run", "--island=tharsis").ok())
-          .contains("- new.library.earth.");
-      lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
-      assertThat(lab.command("zone", "export", "library.earth.", "--island=tharsis").ok())
-          .contains("new.library.earth.");
-    }
-  }
-
-  @Test
-  void aZoneThatIsHeldBackThoughItsSuffixHasReturnedIsGuardedToo() throws Exception {
-    try (Drill drill = Drill.up("restore-in-undone-move", 1, 1)) {
-      RunningLab lab = drill.lab();
-      String entry = lab.command("party", "export", "tharsis", "--island=earth").ok();
-      drill.add("earth-1", "new.library.earth.");
-      moveLibrary(drill);
-      restore(drill);
-      lab.command(
-              "party", "add", Files.writeString(drill.file("back.toml"), entry), "--island=earth")
-          .ok();
-
-      assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
-          .contains("had moved away before this island was restored");
-      String export = lab.command("zone", "export", "library.earth.", "--island=earth").ok();
-      lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
-      lab.command("zone", "add", Files.writeString(drill.file("library"), export), "--island=earth")
-          .ok();
-      assertThat(drill.outcome("earth-1", "new.library.earth.")).isEqualTo("ok");
+      lab.command("zone", "set", "farm.earth.", "--updates").ok();
+      lab.command("zone", "load", farm(drill, 11)).ok();
+      drill.add("earth-1", LAPTOP);
+      assertThat(lab.command("zone", "load", farm(drill, 20)).err()).contains("names no base");
     }
   }
 
@@ -176,21 +133,13 @@ class KeptUpdatesIT {
       restore(drill);
 
       Path edited = Files.writeString(drill.file("edited"), file);
-      assertThat(lab.command("zone", "load", edited).err())
-          .contains("no longer goes back to its last load");
+      assertThat(lab.command("zone", "load", edited).err()).contains("names no base");
       assertThat(drill.outcome("earth-1", "laptop.earth.")).isEqualTo("ok");
     }
   }
 
-  private static void moveLibrary(Drill drill) throws Exception {
-    String entry =
-        drill
-            .lab()
-            .command("party", "export", "tharsis", "--island=earth")
-            .ok()
-            .replace("[\"tharsis.\"]", "[\"tharsis.\", \"library.earth.\"]");
-    Path moved = Files.writeString(drill.file("party.toml"), entry);
-    drill.lab().command("party", "add", moved, "--island=earth").ok();
+  private static Path save(Drill drill, String text) throws IOException {
+    return Files.writeString(drill.file("saved"), text);
   }
 
   private static void restore(Drill drill) throws Exception {
