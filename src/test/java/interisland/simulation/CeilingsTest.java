@@ -16,6 +16,7 @@ import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.federation.trust.CheapCurves;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
