@@ -193,6 +193,7 @@ paths:
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -221,8 +222,9 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base is not the last update."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -243,12 +245,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/set:
     post:
-      summary: Set a zone's staleness bound
+      summary: Change a zone's settings
       x-access: zone-admin
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: stale_after_s, in: query, required: true, schema: {type: integer}, description: "The bound."}
+        - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound."}
+        - {name: updates, in: query, schema: {type: boolean}, description: "If false, the zone refuses updates, and a load needs no base."}
+        - {name: incremental, in: query, schema: {type: boolean}, description: "Send secondaries steps again, after a restore."}
       responses:
         "200":
           description: Done.
@@ -259,6 +263,8 @@ paths:
                 properties:
                   zone: {type: string}
                   stale_after_s: {type: integer}
+                  updates: {type: boolean}
+                  incremental: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/export:
     get:
@@ -267,27 +273,8 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: Export-Receipt, in: header, schema: {type: string}, description: "With any value: the export counts for the removal of a moved zone only once the reply's header of this name, if it has one, is given to zones/exported."}
       responses:
         "200": {description: "Done.", content: {text/dns: {}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/admin/zones/exported:
-    post:
-      summary: Confirm that an export has been written
-      x-access: zone-admin
-      security: [{token: []}]
-      parameters:
-        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: receipt, in: query, required: true, schema: {type: string}, description: "The export's Export-Receipt header."}
-      responses:
-        "200":
-          description: Done.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  zone: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/remove:
     post:
@@ -925,6 +912,26 @@ paths:
                 type: object
                 properties:
                   members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/supersede:
+    post:
+      summary: Give every gateway new ceilings, before a backup that voids all earlier ones
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: serials, in: query, schema: {type: string}, description: "ZONE=N for each zone that is about to jump, with commas between."}
+      responses:
+        "200": {description: "Every member has them.", content: {application/json: {schema: {type: object, properties: {round: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/superseded:
+    post:
+      summary: Let serials use the new ceilings, once that backup is saved
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: round, in: query, required: true, schema: {type: integer}, description: "From the first call."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup:
     get:
