@@ -115,6 +115,23 @@ class Lab:
             json.loads((self.folder / "endpoints.json").read_text()) if words[0] != "down" else {}
         )
 
+    def resume(self, island: str, *words: str) -> None:
+        """Lets a restored island serve its own zones, as soon as it takes orders."""
+        command = [
+            PRODUCT,
+            "resume",
+            *(words or ["--all"]),
+            "--dir",
+            self.folder,
+            "--island",
+            island,
+        ]
+        wait_for(
+            lambda: subprocess.run(command, capture_output=True).returncode == 0,
+            60,
+            "no verdict: resume",
+        )
+
     def nodes(self, island: str) -> list[Table]:
         return [node for node in self.endpoints["nodes"] if node["island"] == island]
 

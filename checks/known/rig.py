@@ -138,6 +138,13 @@ def start(name, ip, seconds=40):
     return node
 
 
+def start_and_resume(name, ip, config=None):
+    """As `start`, for a gateway that was restored or rebuilt."""
+    node = bg(f"{II} node {config or f'{name}/{name}-1.toml'}", f"{name}.log")
+    node.up = wait(lambda: "Resumed" in order("resume --all", name, ip))
+    return node
+
+
 def one(zones={"earth.": ""}, more=""):
     init("earth", 1, EARTH, zones, more)
     form("earth")

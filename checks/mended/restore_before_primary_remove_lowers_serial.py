@@ -1,9 +1,8 @@
 """Input: a zone follows BIND, and the island is backed up. Then come `primary remove` and five
 updates at the island (serial 6). BIND is left running. The island is restored from the backup,
-and the operator repeats the order.
+and the operator repeats the order before `resume`.
 Wrong: until that order, the idle BIND confirms serial 1, so clients see 6 and then 1.
 Right: no older serial. Promises: B12, A3, runbooks.md "Serials".
-Cause: nothing tells the restored island that it had taken the zone over.
 With --control the backup is taken after `primary remove`. Run from the root of a checkout.
 Exits 1 while the bug is there."""
 import sys
@@ -26,7 +25,7 @@ def restore(options=""):
     node.kill()
     node.wait()
     print(sh(f"{II} restore earth.backup earth/earth-1.toml --replace {options}"))
-    assert start("earth", EARTH).up, "the gateway did not start again"
+    bg(f"{II} node earth/earth-1.toml", "earth.log")
     assert wait(lambda: order("status").startswith("earth")), "no status"
 
 
@@ -49,6 +48,7 @@ restore()
 wait(lambda: isinstance(serial(EARTH, ZONE), int), 15)
 restored = serial(EARTH, ZONE)
 print(order(f"primary remove {ZONE}"))
+print(order("resume --all"))
 add(EARTH, "new1")
 updated = serial(EARTH, ZONE)
 print(order("status").splitlines()[0])

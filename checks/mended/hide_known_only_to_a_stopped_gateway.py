@@ -1,8 +1,8 @@
 """Input: Earth, of three gateways, is backed up. With its link down it hides hr.earth., and a record is written there. Two gateways lose their
 folders, and all three are restored. The third, whose folder has the order, is not started. The link returns, and Tharsis adopts the new epoch.
 Fault: Tharsis reads a record that was written in the hidden zone after the restore.
-Right: The zone stays on Earth, as a data folder knows of the order.
-Promise: G13. Cause: HidingRecord hands a folder's note back only when its gateway runs, and Hiding.endDoubt waits for no gateway.
+Right: The zone stays on Earth. Nothing leaves until the operator has repeated the order and given `resume`.
+Promise: G13.
 With --control the third gateway is started too. Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
 import re
@@ -54,7 +54,6 @@ with scratch() as f:
         step(order("earth", "backup", f / "backup"))
         lab.run("link", "down", "earth", "tharsis")
         step(order("earth", "hide", "hr.earth."))
-        wait_for((Path(earth[2]["data"]) / "hidden").exists, 30, "no verdict: the third's note")
         for node in earth:
             lab.kill(node)
         for node in earth[:2]:
@@ -70,9 +69,14 @@ with scratch() as f:
             "no verdict: Earth answers",
         )
         time.sleep(10)
-        record = "salaries.hr.earth. 300 IN A 10.66.66.66"
-        step(order("earth", "update", "--zone", "hr.earth.", "--add", record))
+        update = "update", "--zone", "hr.earth.", "--add", "salaries.hr.earth. 300 IN A 10.66.66.66"
+        order("earth", *update)
         lab.run("link", "up", "earth", "tharsis")
+        need(not leaks(), "Tharsis reads a record of the hidden zone before `resume`")
+        step(order("earth", "hide", "hr.earth."))
+        lab.resume("earth")
+        step(order("earth", *update))
         leaked = leaks()
+        need(lab.serial(tharsis, "earth.") > 1000, "no verdict: Tharsis never took the new epoch")
         print(f"Tharsis reads {int(leaked)} of 1 records of the hidden zone")
         sys.exit(1 if leaked else 0)
