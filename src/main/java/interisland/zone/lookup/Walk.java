@@ -26,6 +26,8 @@ final class Walk {
 
   static final int STALE_TTL = 30;
 
+  private static final int AT_APEX = -1;
+
   private final Uses used;
   private final ChainStep first = new ChainStep();
   private final OverrideParents overrideParents = new OverrideParents();
@@ -43,8 +45,14 @@ final class Walk {
   /** The zone whose SOA ends the answer section, if one does. */
   private @Nullable Zone answeredSoa;
 
+  /** The zone above an apex whose DS set was asked for, if it showed no cut. */
+  private @Nullable Zone uncut;
+
   /** The SOA that denies a type at an overridden name, if the chain ended so. */
   private @Nullable Rr overriddenDenial;
+
+  /** Where in the last name the owner of a denial's SOA starts, unless that is its own apex. */
+  private int denialFrom = AT_APEX;
 
   private long staleAgeMs;
   private long now;
@@ -129,7 +137,21 @@ final class Walk {
       }
     }
     status = ended;
+    denialFrom = isNegative() ? denialFrom(type) : AT_APEX;
     return ended;
+  }
+
+  /**
+   * A forwarder rejects a denial whose SOA is above the domain that it forwards. A resolver's zone
+   * spans many real zones, so its SOA is put at the denied name, or for a DS set just above it.
+   */
+  private int denialFrom(int type) {
+    Rr soa = denial();
+    ChainStep link = last();
+    int from = type == Type.DS ? link.name[0] + 1 : 0;
+    return Delegations.isResolvers(soa) && link.length - from > soa.owner().length()
+        ? from
+        : AT_APEX;
   }
 
   /** The age of what was read from a zone. */
@@ -153,6 +175,7 @@ final class Walk {
     aroundFirst = null;
     firstSoa = null;
     overriddenDenial = null;
+    uncut = null;
   }
 
   boolean isStale() {
@@ -176,6 +199,10 @@ final class Walk {
   /** Before format 4, a chain that came back to a zone counted as ending in the one it had left. */
   @Nullable Zone endZone() {
     return last().zone;
+  }
+
+  @Nullable Zone uncut() {
+    return uncut;
   }
 
   ChainStep last() {
@@ -211,7 +238,14 @@ final class Walk {
       Rr soa = denial();
       int minimum = Wire.u32(soa.data(), soa.data().length - Integer.BYTES);
       int ttl = Math.min(soa.ttl(), maxTtl());
-      emitSoa(soa, Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl, sink);
+      ttl = Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl;
+      if (denialFrom == AT_APEX) {
+        emitSoa(soa, ttl, sink);
+      } else {
+        ChainStep link = last();
+        byte[] data = soa.data();
+        sink.accept(link.name, denialFrom, link.length, Type.SOA, ttl, data, 0, data.length);
+      }
     }
   }
 
@@ -219,7 +253,7 @@ final class Walk {
   void versions(RecordSink sink) {
     Name stated = isNegative() ? denial().owner() : answeredSoa == null ? null : answeredSoa.apex();
     for (int i = 0; i < zonesRead.size(); i++) {
-      if (!zonesRead.get(i).apex().equals(stated)) {
+      if (denialFrom != AT_APEX || !zonesRead.get(i).apex().equals(stated)) {
         emitSoa(zonesRead.get(i), sink);
       }
     }
@@ -305,7 +339,11 @@ final class Walk {
       return zones.isUnlisted(link.name, above, link.length) ? null : zone;
     }
     Kind kind = find(parent, link);
-    return kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0) ? parent : zone;
+    if (kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0)) {
+      return parent;
+    }
+    uncut = parent;
+    return zone;
   }
 
   /** Null if the zone cannot answer for the name yet. */

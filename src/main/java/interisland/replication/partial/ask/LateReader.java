@@ -10,9 +10,9 @@ import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Zone;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +92,10 @@ record LateReader(
   }
 
   private void take(Origin origin, LateReply reply) {
-    // In format 3, an apex may come with the verdicts of both its zones.
-    Map<Name, Arrival> arrivals = new LinkedHashMap<>();
+    // An apex may come with the verdicts of both its zones.
+    Set<Name> seen = new HashSet<>();
+    List<HeldName> taken = new ArrayList<>();
+    List<HeldName> spoilt = new ArrayList<>();
     for (ReplySection section : reply.sections()) {
       Name apex = section.apex();
       Zone zone = replica.zones().snapshot().get(apex);
@@ -111,11 +113,10 @@ record LateReader(
         if (wanted == null || wanted.sentAt() == 0) {
           continue;
         }
-        boolean confirms =
-            zone != null
-                && zone.whole()
-                && !reply.hasTwoVerdicts(name)
-                && wanted.sentAt() <= reply.heard();
+        if (reply.hasTwoVerdicts(name) && seen.add(name)) {
+          origin.expectTwoAnswers(name);
+        }
+        boolean confirms = zone != null && zone.whole() && wanted.sentAt() <= reply.heard();
         if (confirms && early.confirmLate(origin, apex, name)) {
           continue;
         }
@@ -129,10 +130,7 @@ record LateReader(
           digest += ReplySection.digest(apex, name, item.verdict());
           holdings.put(new HeldName(apex, name), origin.island, replica.elapsed());
         }
-        arrivals.merge(
-            name,
-            right ? Misses.arrival(replica, apex, name) : Arrival.OTHER,
-            (first, second) -> first == second ? first : Arrival.OTHER);
+        (right ? taken : spoilt).add(new HeldName(apex, name));
       }
       if (shown) {
         drafts.setDigest(apex, digest);
@@ -140,15 +138,12 @@ record LateReader(
         section.items().forEach(item -> origin.forget(apex, item.name()));
       }
     }
-    settle(origin, arrivals);
-  }
-
-  private void settle(Origin origin, Map<Name, Arrival> arrivals) {
-    arrivals.forEach(
-        (name, arrival) -> {
-          origin.settle(name);
-          listener.arrived(name, arrival);
-        });
-    arrivals.clear();
+    for (HeldName held : taken) {
+      listener.arrived(held.name(), origin.answered(held.apex(), held.name()));
+    }
+    for (HeldName held : spoilt) {
+      origin.settle(held.name());
+      listener.arrived(held.name(), Arrival.OTHER);
+    }
   }
 }
