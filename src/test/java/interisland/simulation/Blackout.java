@@ -10,8 +10,8 @@ import java.util.List;
 import org.xbill.DNS.Type;
 
 /**
- * An island is salvaged or restored while it is cut off, resumed, and told to serve what it holds. Every
- * name that it had fetched must still be answered.
+ * An island is salvaged or restored while it is cut off, resumed, and told to serve what it holds.
+ * Every name that it had fetched must still be answered.
  */
 final class Blackout {
   /** Longer than any datagram is on its way. */
@@ -42,7 +42,9 @@ final class Blackout {
       trial.operator.restore(site);
     }
     require(world.runUntil(survivor::serves, 30_000), survivor + " does not serve again");
-require(world.runUntil(() -> !trial.resumption.isAwaited(site), 30_000), site.name() + " cannot resume without its link");
+    require(
+        world.runUntil(() -> !trial.resumption.isAwaited(site), 30_000),
+        site.name() + " cannot resume without its link");
     for (Site origin : world.sites()) {
       var order = new FeedCommand.ServeStale(origin.name());
       trial.referee.expect(survivor, survivor.gateway().island().state().propose(order), _ -> {});

@@ -18,7 +18,6 @@ import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
@@ -85,37 +84,6 @@ class KnownBugsTest {
     assertThat(gateway("mars").island().feeds().status().origins().getFirst().transactionsBehind())
         .as("K104")
         .isGreaterThan(left / 2);
-  }
-
-  /** Mars hears of the order and Luna does not. After the restore, Earth hears Luna first. */
-  @Test
-  @KnownBug("hide-unheard-after-restore")
-  void aRestoredOriginSendsNoZoneThatItHidAfterItsBackup() {
-    world =
-        new World(
-                linked(earthWithChild(), island("mars", 1, "earth."))
-                    .speed(60)
-                    .island(island("luna", 1, "earth.", "*.earth."))
-                    .link("earth", "luna", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(20_000);
-    Path backup = backUp();
-    world.space.cutOff("luna", true);
-    order("earth", new FeedCommand.Hide(List.of(new ZonePattern(CHILD))));
-    world.run(20_000);
-
-    world.space.cutOff("mars", true);
-    restore(backup);
-    Transaction secret = addresses(CHILD, "secret", 1);
-    assertThat(apply(secret).count()).isOne();
-    world.space.cutOff("luna", false);
-    world.run(40_000);
-    order("luna", new FeedCommand.Adopt("earth"));
-    world.run(40_000);
-    assertThat(status("luna", secret.adds().getFirst().owner()))
-        .as("hide-unheard-after-restore")
-        .isNotEqualTo(Answer.Status.OK);
   }
 
   /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
@@ -188,11 +156,6 @@ class KnownBugsTest {
     }
   }
 
-  private void restore(Path backup) {
-    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
-    world.run(40_000);
-  }
-
   private void order(String island, Command<?> command) {
     world.await(gateway(island).island().state().propose(command));
   }
@@ -200,11 +163,6 @@ class KnownBugsTest {
   private Answer.Status status(String island, Name name) {
     Zones zones = gateway(island).fence().latest().zones();
     return Lookup.answer(zones, name, Type.A, world.now()).status();
-  }
-
-  private static Blueprint.Island earthWithChild() {
-    var own = Stream.of(EARTH, CHILD).map(apex -> new OwnZone(zone(apex, 1), World.DAY)).toList();
-    return new Blueprint.Island("earth", 1, List.of(EARTH), own, List.of(), true);
   }
 
   private void start(int earthNodes) {
