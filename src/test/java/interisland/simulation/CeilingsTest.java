@@ -21,6 +21,7 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
@@ -32,7 +33,6 @@ import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -100,7 +100,7 @@ class CeilingsTest {
     assertThat(alarms()).containsExactly(ALARM);
     assertThat(update(20).refusal()).isNull();
 
-    long round = order(new CeilingCommand.Supersede(new TreeMap<>()));
+    long round = order(new CeilingCommand.Supersede(List.of()));
     world.run(2000);
     assertThat(update(10_000).refusal()).as("until the backup is saved").isNotNull();
     order(new CeilingCommand.Superseded(round));
@@ -112,7 +112,7 @@ class CeilingsTest {
   @Test
   void aSupersedingBackupPassesTheJumpThatItMadeRoomFor() {
     var _ = backUp();
-    Path backup = supersede(Map.of(EARTH, 2_027_010_500));
+    Path backup = supersede(new Jump(EARTH, 2_027_010_500));
     assertThat(jump(EARTH, 2_027_010_500)).isNull();
     restore(backup);
     assertThat(Serials.isNewer(serial(EARTH), 2_027_010_500)).isTrue();
@@ -123,7 +123,7 @@ class CeilingsTest {
     var _ = backUp();
     earth.machines().getLast().kill();
     world.run(5000);
-    long round = order(new CeilingCommand.Supersede(new TreeMap<>(Map.of(EARTH, 900_000_000))));
+    long round = order(new CeilingCommand.Supersede(List.of(new Jump(EARTH, 900_000_000))));
     world.run(2000);
     assertThatThrownBy(() -> order(new CeilingCommand.Superseded(round)))
         .hasMessageContaining(earth.machines().getLast().member.name() + " did not answer");
@@ -196,7 +196,7 @@ class CeilingsTest {
     world.skip(10 * YEAR);
     world.run(3000);
     assertThat(update(1).refusal()).as("an idle zone is never refused").isNull();
-    Path fresh = supersede(Map.of());
+    Path fresh = supersede();
     assertThatThrownBy(() -> restore(backup)).hasMessageContaining("half the range of serials");
     restore(fresh);
     assertThat(serial(EARTH)).isBetween(100_000_002, 100_001_000);
@@ -276,7 +276,7 @@ class CeilingsTest {
     assertThatThrownBy(() -> order(new UpstreamCommand.Unfollow(SHOP, false)))
         .hasMessageContaining("above its ceiling");
 
-    var _ = supersede(Map.of());
+    var _ = supersede();
     order(new UpstreamCommand.Unfollow(SHOP, false));
     assertThat(jump(SHOP, 2_027_010_501)).isNull();
   }
@@ -343,8 +343,8 @@ class CeilingsTest {
     }
   }
 
-  private Path supersede(Map<Name, Integer> serials) {
-    long round = order(new CeilingCommand.Supersede(new TreeMap<>(serials)));
+  private Path supersede(Jump... jumps) {
+    long round = order(new CeilingCommand.Supersede(List.of(jumps)));
     world.run(1000);
     Path backup = backUp();
     order(new CeilingCommand.Superseded(round));

@@ -23,6 +23,8 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.suffixes.Resume;
@@ -443,8 +445,8 @@ class EarlierLifeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1005", "true, 1006"})
-  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped, int expected) {
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped) {
     start(Neighbour.NOTHING);
     restore(backUp());
     copy(SHOP, 5);
@@ -453,7 +455,7 @@ class EarlierLifeTest {
       add(SHOP, 1);
     }
     world.run(1000);
-    assertThat(serialOf(SHOP)).isEqualTo(expected);
+    assertThat(serialOf(SHOP)).isEqualTo(1005);
   }
 
   @Test
@@ -551,6 +553,7 @@ class EarlierLifeTest {
     add(SHOP, 500_000_000);
     world.run(20_000);
     restore(backup);
+    makeRoom(SHOP, (int) 2_600_000_000L);
     add(SHOP, (int) 2_600_000_000L);
     assertThat(serialOf(SHOP)).isEqualTo((int) 2_600_000_000L);
   }
@@ -568,6 +571,7 @@ class EarlierLifeTest {
     Path backup = backUp();
     add(SHOP, 1);
     int shown = (int) 2_300_000_000L;
+    makeRoom(SHOP, shown);
     assertThat(setSerial(SHOP, shown)).isNull();
     world.run(40_000);
     world.site("mars").machines().forEach(Machine::kill);
@@ -852,6 +856,13 @@ class EarlierLifeTest {
   private void restoreClosed(Path backup) {
     world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of());
     world.run(40_000);
+  }
+
+  /** This voids the backups so far. */
+  private void makeRoom(Name apex, int serial) {
+    long round = order("earth", new CeilingCommand.Supersede(List.of(new Jump(apex, serial))));
+    world.run(1000);
+    order("earth", new CeilingCommand.Superseded(round));
   }
 
   private void add(Name apex, int serial) {

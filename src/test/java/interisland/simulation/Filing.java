@@ -7,6 +7,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.ZoneDifference;
@@ -16,10 +17,8 @@ import interisland.zone.file.Base;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,7 @@ final class Filing implements Story {
 
   private void makeRoom(Machine desk, Zone zone) {
     wanted = serial(zone) + zones.random.nextInt(1_000_000_000);
-    trial.operator.supersede(desk, new TreeMap<>(Map.of(apex, wanted)));
+    trial.operator.supersede(desk, List.of(new Jump(apex, wanted)));
   }
 
   @Override

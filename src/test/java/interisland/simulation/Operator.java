@@ -6,7 +6,6 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
-import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.plan.Contact;
@@ -15,6 +14,7 @@ import interisland.federation.trust.PartyKey;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Restoration;
 import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.Rewind;
 import interisland.replication.feed.FeedCommand;
 import interisland.replication.feed.FeedStatus;
@@ -24,8 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,12 +131,12 @@ final class Operator {
   }
 
   /** The steps of `backup --supersede`. A fault may end it at any of them. */
-  void supersede(Machine machine, SortedMap<Name, Integer> serials) {
-    trial.referee.note(machine + " supersedes its backups, for " + serials);
+  void supersede(Machine machine, List<Jump> jumps) {
+    trial.referee.note(machine + " supersedes its backups, for " + jumps);
     trial.givenSerials.superseding(machine.site);
     give(
         machine,
-        new CeilingCommand.Supersede(serials),
+        new CeilingCommand.Supersede(jumps),
         round ->
             world.outside.schedule(
                 300,
@@ -164,7 +162,7 @@ final class Operator {
               leader ->
                   leader.alarms().active().stream()
                       .anyMatch(alarm -> alarm.kind().equals("serial-ceiling")))
-          .ifPresent(leader -> supersede(leader, new TreeMap<>()));
+          .ifPresent(leader -> supersede(leader, List.of()));
     }
   }
 

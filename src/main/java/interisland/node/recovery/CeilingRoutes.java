@@ -6,15 +6,16 @@ import interisland.dns.Name;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.Ceilings;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -48,7 +49,7 @@ public final class CeilingRoutes implements RouteGroup {
 
   private void supersede(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    var order = new CeilingCommand.Supersede(serials(call.parameter("serials").orElse("")));
+    var order = new CeilingCommand.Supersede(jumps(call.parameter("serials").orElse("")));
     // The first roll call changes nothing, so a member that is down leaves no reset half done.
     awaitEveryMember(give(new CeilingCommand.RollCall()));
     long round = give(order);
@@ -63,19 +64,19 @@ public final class CeilingRoutes implements RouteGroup {
     call.json(200, Map.of("changed", true));
   }
 
-  private static SortedMap<Name, Integer> serials(String list) {
-    SortedMap<Name, Integer> serials = new TreeMap<>();
+  private static List<Jump> jumps(String list) {
+    List<Jump> jumps = new ArrayList<>();
     for (String pair : list.isEmpty() ? new String[0] : list.split(",", -1)) {
       int split = pair.lastIndexOf('=');
       try {
         int serial = Integer.parseUnsignedInt(pair.substring(split + 1));
-        serials.put(Name.of(pair.substring(0, Math.max(0, split))), serial);
+        jumps.add(new Jump(Name.of(pair.substring(0, Math.max(0, split))), serial));
       } catch (NumberFormatException _) {
         throw Refusal.invalid(
             "give ZONE=N, with a serial from 0 to 4294967295, not '" + pair + "'");
       }
     }
-    return serials;
+    return jumps;
   }
 
   private void awaitEveryMember(long round) {

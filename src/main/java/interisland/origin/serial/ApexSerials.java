@@ -40,6 +40,9 @@ final class ApexSerials {
   /** The last serial that another origin may have given, until a zone begins here. */
   @Nullable Integer inherited;
 
+  /** Whether the apex has left this island, so that its line may not have bound it since. */
+  boolean movedAway;
+
   @Nullable Restored restored;
   @Nullable Reused reused;
 

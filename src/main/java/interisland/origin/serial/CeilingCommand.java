@@ -3,7 +3,7 @@ package interisland.origin.serial;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import java.util.SortedMap;
+import java.util.List;
 
 /** What the log carries for {@link Ceilings}. Each gives the number of the last roll call. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -20,10 +20,11 @@ public sealed interface CeilingCommand extends Command<Long> {
   /**
    * Gives every apex a new ceiling, and calls the roll. The old ceilings bind too, until {@link
    * Superseded}.
-   *
-   * @param serials those that some zones are about to jump to
    */
-  record Supersede(SortedMap<Name, Integer> serials) implements CeilingCommand {}
+  record Supersede(List<Jump> jumps) implements CeilingCommand {}
+
+  /** A serial that a zone is about to take. */
+  record Jump(Name apex, int serial) {}
 
   /** The backup that has the ceilings of this roll call is saved, so earlier ones are void. */
   record Superseded(long round) implements CeilingCommand {}

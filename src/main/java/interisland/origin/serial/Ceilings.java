@@ -14,6 +14,7 @@ import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,9 @@ public final class Ceilings implements StateModule<CeilingCommand> {
         island.present.merge(node, Math.min(round, island.round), Math::max);
         island.present.keySet().retainAll(members());
       }
-      case CeilingCommand.Supersede(Map<Name, Integer> wanted) -> {
+      case CeilingCommand.Supersede(List<CeilingCommand.Jump> jumps) -> {
+        Map<Name, Integer> wanted = new TreeMap<>();
+        jumps.forEach(jump -> wanted.put(jump.apex(), jump.serial()));
         wanted.keySet().forEach(this::requireKnown);
         resetAll(island, wanted);
         island.backups = Backups.TAKEN;

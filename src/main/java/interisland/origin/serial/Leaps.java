@@ -240,11 +240,22 @@ public final class Leaps {
   /** A zone that is not here got as far as one serial, and is to begin this far beyond it. */
   private void wasShown(Name apex, ApexSerials record, int shown, long margin) {
     Line line = serials.lineOfVacant(apex, record);
-    if (line == null) {
-      line = IslandSerials.read(state).unknown.above(shown + 1);
+    OptionalInt last = serials.lastSerial(apex);
+    if (line == null || last.isEmpty()) {
+      record.line =
+          IslandSerials.read(state)
+              .unknown
+              .above(shown + 1)
+              .countedFrom(-1)
+              .skippingTo(margin, now());
+      record.movedAway = false;
+      record.sentWhole = true;
+    } else {
+      long ahead = Integer.toUnsignedLong(shown - last.getAsInt());
+      line = line.countedFrom(line.height(last.getAsInt()) + ahead);
+      // A serial under the floor is no news: the ceiling has allowed for it.
+      record.line = line.floor() > 0 ? line : line.skippingTo(margin, now());
     }
-    boolean covered = line.height(shown) < line.floor() && line == record.line;
-    record.line = covered ? line : line.skippingTo(line.height(shown) + margin, now());
     Ending old = record.ending;
     record.ending =
         old != null && old.serial() == shown

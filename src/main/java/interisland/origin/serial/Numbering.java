@@ -12,7 +12,9 @@ import java.util.OptionalInt;
 public record Numbering(OptionalInt last, int leap) {
   public int firstSerial(int proposed) {
     int shown = last.orElse(proposed - 1);
-    int first = (Serials.isNewer(proposed, shown) ? proposed : shown + 1) + leap;
+    // A small serial that is newer only far round the circle comes from an old file.
+    boolean old = Integer.compareUnsigned(proposed, shown) < 0 && proposed - shown > Line.ROOM;
+    int first = (Serials.isNewer(proposed, shown) && !old ? proposed : shown + 1) + leap;
     if (last.isEmpty() || Serials.isNewer(first, shown)) {
       return first;
     }

@@ -102,9 +102,8 @@ public final class OwnSerials {
   /** The line of an apex with no zone, unless another origin has numbered it since. */
   @Nullable Line lineOfVacant(Name apex, ApexSerials record) {
     LastShown shown = LastShown.read(store, apex);
-    return record.inherited == null && shown != null && !shown.origin().equals(state.island())
-        ? null
-        : record.line;
+    boolean left = record.movedAway || (shown != null && !shown.origin().equals(state.island()));
+    return left && record.inherited == null ? null : record.line;
   }
 
   /** Whether these records are known not to be those that the apex last had. */
@@ -192,6 +191,7 @@ public final class OwnSerials {
     long sequence = record.ending == null ? 0 : record.ending.sequence() + 1;
     record.ending = null;
     record.inherited = null;
+    record.movedAway = false;
     record.write(store, apex);
     return sequence;
   }
@@ -299,6 +299,14 @@ public final class OwnSerials {
     long ceiling = line.ceiling(island.now(state));
     // A primary's serial may be above the ceiling.
     return new Ceiling(line.serial(last), Math.max(0, ceiling - last), state.time());
+  }
+
+  /** Notes that another island may number an own zone from now on, or that none has after all. */
+  public static void setMovedAway(Store store, Name apex, boolean moved) {
+    ApexSerials record = ApexSerials.read(store, apex);
+    record.movedAway = moved;
+    record.inherited = moved ? record.inherited : null;
+    record.write(store, apex);
   }
 
   /**

@@ -10,6 +10,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.origin.serial.OwnSerials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -197,6 +198,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void outdated(Name apex) {
     if (ownZone(apex) != null && outdated.add(apex)) {
       replica.store().put(outdatedKey(apex), new byte[0]);
+      OwnSerials.setMovedAway(replica.store(), apex, true);
       replica.zones().bar(apex, true);
       save();
     }
@@ -208,6 +210,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
       replica.store().delete(outdatedKey(apex));
       save();
       if (ownZone(apex) != null) {
+        OwnSerials.setMovedAway(replica.store(), apex, false);
         replica.zones().bar(apex, bars(apex));
       }
     }

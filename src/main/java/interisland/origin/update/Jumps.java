@@ -3,12 +3,11 @@ package interisland.origin.update;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.origin.serial.Headroom;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -16,13 +15,6 @@ import org.xbill.DNS.Type;
 final class Jumps {
   /** The island notices by itself, and in time, if smaller steps use up a zone's room. */
   private static final int LEAST = 100_000;
-
-  /** A zone's move to a serial. */
-  record Jump(Name apex, int serial) {
-    CompletableFuture<?> makeRoom(Headroom headroom) {
-      return headroom.makeFor(apex, serial);
-    }
-  }
 
   private final Map<Name, Integer> lastStated = new HashMap<>();
 

@@ -7,8 +7,8 @@ import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
+import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.Headroom;
-import interisland.origin.update.Jumps.Jump;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Zone;
 import interisland.zone.journal.Pieces;
@@ -89,7 +89,8 @@ public final class Updater {
         weight = 0;
       }
       if (jump != null) {
-        requests.add(() -> jump.makeRoom(headroom).thenApply(_ -> Applied.NONE));
+        requests.add(
+            () -> headroom.makeFor(jump.apex(), jump.serial()).thenApply(_ -> Applied.NONE));
       }
       if (large) {
         requests.add(large(transaction));
@@ -176,7 +177,8 @@ public final class Updater {
     }
     update.write(out);
     Jump jump = new Jumps().in(update.additions(), recent(update.zone()));
-    CompletableFuture<?> ready = jump == null ? READY : jump.makeRoom(headroom);
+    CompletableFuture<?> ready =
+        jump == null ? READY : headroom.makeFor(jump.apex(), jump.serial());
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
         .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()), connection, ready)

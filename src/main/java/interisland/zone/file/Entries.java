@@ -61,6 +61,10 @@ final class Entries {
 
   /** Moves to the next entry that has words, if there is one. */
   boolean next() throws IOException {
+    // UTF-8 has neither of the bytes with which UTF-16 begins.
+    if (line == 1 && at == 0 && peek() >= 0xfe) {
+      throw new IOException("save the text as UTF-8, not UTF-16");
+    }
     words.clear();
     while (words.isEmpty() && peek() >= 0) {
       entryLine = line;

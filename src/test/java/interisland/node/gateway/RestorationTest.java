@@ -89,6 +89,7 @@ class RestorationTest {
     open(
         restore(backup, 0, Map.of()),
         island -> {
+          epoch += 1000;
           give(override(1));
           assertThat(RestoredZones.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
         });
