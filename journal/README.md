@@ -80,6 +80,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
 | [earlier-lives](earlier-lives.md) | an origin that is formed again, and what an adoption loses |
+| [resume](resume.md) | why a restored island starts closed, in place of finding its lost orders |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
 
@@ -441,7 +442,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
-| `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
+| `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
 | `expired_first_answer_is_fresh` | fixed | [notes](bugs/expired_first_answer_is_fresh.md) |
 | `fast_origin_clock_freshens_followed_zone` | fixed | [notes](bugs/fast_origin_clock_freshens_followed_zone.md) |
@@ -494,7 +495,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `first_burst_costs_round_trip` | fixed | [notes](bugs/first_burst_costs_round_trip.md) |
 | `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
-| `hide_known_only_to_a_stopped_gateway` | open; a fix failed | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
+| `hide_known_only_to_a_stopped_gateway` | fixed by [resume](resume.md) | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
@@ -553,8 +554,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `capped_leap_at_primary_remove_repeats_serials` | fixed | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
 | `primary_removed_and_added_is_never_followed` | open; a fix was undone | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `forgotten_zone_is_dropped_behind_old_hub` | open; a fix failed | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
-| `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
-| `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `older-witness-behind-a-hub` | fixed by [resume](resume.md) | [notes](bugs/witness-behind-a-hub.md) |
+| `witness-without-the-feed` | fixed by [resume](resume.md) | [notes](bugs/witness-behind-a-hub.md) |
 | `formed-with-a-vacant-suffix` | open | [notes](bugs/hidden-moved-unheard.md) |
 | `salvage-ignores-manifest-copy` | open | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
 | `hidden-moved-from-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
@@ -623,7 +624,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K9. An operator runs `vouch` on an older copy of a data folder. Acknowledged updates can be lost, and the zones' history can fork. `vouch --accept-loss` can lose the tickets of the last seconds. | fixed | [notes](bugs/k09-vouch-for-an-old-folder.md) |
 | K10. `zone load` is given a file with a newer serial that lacks later dynamic updates. Those acknowledged updates are deleted, and the order is not logged. | fixed: `load_of_edited_file_deletes_updates` |  |
 | K11. A zone is moved with an export taken before the old origin stopped taking updates. The updates since that export are lost when the old zone is removed, unless the operator loads a last export. | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
-| K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | partly fixed | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
+| K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | fixed by [resume](resume.md) | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
 | K13. A hub is lost before its report of a new subscriber has left (up to 30 s), or it or its upstream runs version 0.2. The origin may lack that island's history and sends a full copy, so serials are skipped with no operator's order. | fixed: `hub_lost_before_its_report_skips_serials` |  |
 | K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | open; no fix is known | [notes](bugs/k14-hub-gives-up-zone.md) |
 | K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
@@ -633,7 +634,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K19. An outside resolver denies every fetched type of a name that has a record of some other type. The gateway answers NXDOMAIN for that other type too. | fixed | [notes](bugs/k19-unfetched-type-is-denied.md) |
 | K20. During a zone's move, an island hears of the old origin's `zone remove` before it hears of the new suffix, or the suffix is handed over in two orders. Clients get NXDOMAIN from the zone above for names that exist. | fixed: `zone_above_denies_moving_zone`, `suffix_moved_in_two_orders_is_denied` |  |
 | K21. A resolver's zone moves to an island that has never shown it. Its serial starts again at 1, and islands that showed a later one raise `older-serial` and withhold it until `rewind`, which shows the older serial. | fixed: `moved_resolver_zone_starts_serial_again` |  |
-| K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | partly fixed |  |
+| K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | fixed by [resume](resume.md) |  |
 | K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | partly fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
 | K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
