@@ -157,7 +157,7 @@ class KeptUpdatesIT {
           .ok();
 
       assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
-          .contains("had moved away before this island was restored");
+          .contains("is held back since this island was restored");
       String export = lab.command("zone", "export", "library.earth.", "--island=earth").ok();
       lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
       lab.command("zone", "add", Files.writeString(drill.file("library"), export), "--island=earth")
