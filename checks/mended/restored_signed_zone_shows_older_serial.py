@@ -66,6 +66,8 @@ with scratch() as f:
         for _ in range(16):
             seen.append(stamps(lab.ask(earth, "ns.earth.")).get("earth."))
             time.sleep(0.5)
+        room = "--supersede", "--serial", "earth.=1000000000"
+        step(order("earth", "backup", f / "backup", *room))
         step(order("earth", "zone", "load", version(1_000_000_000), "--force"))
         wait_for(
             lambda: lab.serial(earth, "earth.") == 1_000_000_000,
