@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checks the dependencies that docs/design/architecture.md describes. */
@@ -94,6 +97,31 @@ class ArchitectureTest {
         .singleElement()
         .asString()
         .startsWith("interisland.tools.cli.Main.main(");
+  }
+
+  /** A constant leaves no trace in the classes, so this reads the source. */
+  @Test
+  void onlyTheConverterTestsWhichFormatTheStateHas() throws IOException {
+    Pattern test =
+        Pattern.compile(
+            "(?i)(format(\\([\\w.]*\\))? *(<|>|<=|>=) *[1-9])|format\\(\\) *[=!]= *[1-9]");
+    try (Stream<Path> files = Files.walk(Path.of("src/main/java/interisland"))) {
+      assertThat(files.filter(Files::isRegularFile))
+          .filteredOn(file -> !file.getParent().endsWith("node/convert"))
+          .isNotEmpty()
+          .allSatisfy(
+              file ->
+                  assertThat(test.matcher(Files.readString(file)).find()).as("%s", file).isFalse());
+    }
+    noMethods()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAnyPackage(packages("cluster.state dtn.stream replication.."))
+        .and()
+        .arePublic()
+        .should()
+        .haveNameMatching("(?i).*format.*")
+        .check(PRODUCT);
   }
 
   @Test

@@ -72,7 +72,6 @@ final class Gossip {
    * @param chance gives numbers that this party did not have before it last lost its store
    */
   Gossip(FederationState federationState, Notices notices, LongSupplier chance) {
-
     this.federationState = federationState;
     this.chance = chance;
     this.notices = notices;
@@ -246,6 +245,7 @@ final class Gossip {
           begin(after(ack.theirLife()), GossipState::restart);
         }
       }
+      case Notice.Other _ -> {}
       case Notice.KeysQuestion _ -> answerKeys(peer.name);
       case Notice.KeysAnswer answer ->
           peer.keysKnown =

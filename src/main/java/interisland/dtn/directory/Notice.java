@@ -2,7 +2,7 @@ package interisland.dtn.directory;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.base.codec.MalformedException;
+import interisland.dtn.link.LinkVersion;
 import interisland.dtn.link.Packet;
 import interisland.federation.trust.Keyring;
 
@@ -16,8 +16,6 @@ record Notice(long life, Body body) {
 
   /** The statements of one batch, compressed, come to about 20 MB at most. */
   static final int MAX_FRAGMENTS = 16_384;
-
-  private static final int FORMAT = 1;
 
   /** The kinds of notice. */
   sealed interface Body {}
@@ -33,9 +31,12 @@ record Notice(long life, Body body) {
 
   record KeysAnswer(long version) implements Body {}
 
+  /** Of a kind that this version does not know. */
+  record Other() implements Body {}
+
   /** The context in which notices are sealed. */
   static byte[] context() {
-    return new byte[] {'d', FORMAT};
+    return LinkVersion.context('d');
   }
 
   byte[] toBytes() {
@@ -51,6 +52,7 @@ record Notice(long life, Body body) {
       case Ack ack -> out.u8(1).varint(ack.theirLife()).varint(ack.position());
       case KeysQuestion _ -> out.u8(2);
       case KeysAnswer answer -> out.u8(3).varint(answer.version());
+      case Other _ -> out.u8(0xff);
     }
     return out.toBytes();
   }
@@ -71,7 +73,7 @@ record Notice(long life, Body body) {
           case 1 -> new Ack(in.varint(), in.varint());
           case 2 -> new KeysQuestion();
           case 3 -> new KeysAnswer(in.varint());
-          default -> throw new MalformedException("a notice is of an unknown kind");
+          default -> new Other();
         });
   }
 }

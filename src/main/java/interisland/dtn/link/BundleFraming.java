@@ -28,7 +28,7 @@ final class BundleFraming {
   static final int IP_AND_UDP_BYTES = 28;
   private static final int SERVICE = 1;
 
-  /** Nodes that cannot read spare repair ignore this service, so nobody need ask them first. */
+  /** Spare repair has a service of its own, so that it can be told from other bundles. */
   static final int SPARE_SERVICE = 2;
 
   /** Outlasts a conjunction in an agent's store, and still takes only four bytes. */
@@ -38,6 +38,7 @@ final class BundleFraming {
   private static final long ALARM_MS = 600_000;
 
   private final FadingAlarms alarms;
+  private final VersionAlarms versions;
   private final Reassembler fragments = new Reassembler();
   private final Consumer<Doubt> doubts;
   private int sequence;
@@ -45,6 +46,7 @@ final class BundleFraming {
   BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
     this.doubts = doubts;
     this.alarms = new FadingAlarms(alarms, ALARM, ALARM_MS);
+    this.versions = new VersionAlarms(alarms);
     // An island's gateways share a node number, so each counts from a place of its own.
     this.sequence = random.nextInt();
   }
@@ -63,7 +65,7 @@ final class BundleFraming {
         .encode();
   }
 
-  /** Empty for a fragment, and for all that a known party did not send to us. */
+  /** Empty for a fragment, a frame that we cannot read, and all that no known party sent to us. */
   Optional<Opened> open(Topology topology, byte[] datagram, long now) {
     Optional<Bundle> whole;
     try {
@@ -100,7 +102,11 @@ final class BundleFraming {
       return Optional.empty();
     }
     try {
-      return Optional.of(new Opened(from, Frame.read(Arrays.copyOf(payload, length)), tag));
+      byte[] body = Arrays.copyOf(payload, length);
+      int version = Frame.version(body);
+      versions.heard(from, version, now);
+      return Optional.ofNullable(version == LinkVersion.NUMBER ? Frame.read(body) : null)
+          .map(frame -> new Opened(from, frame, tag));
     } catch (MalformedException e) {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();
@@ -112,7 +118,8 @@ final class BundleFraming {
     alarms.raise(subject, cause, now);
   }
 
-  void clearOldAlarms(long now) {
+  void clearOldAlarms(Topology topology, long now) {
+    versions.forgetAllBut(topology);
     alarms.clearOld(now);
   }
 }

@@ -7,13 +7,15 @@ import interisland.federation.plan.Leg;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one bundle carries between neighbouring custodians. A sender numbers its packets within a
  * session, whose number it draws at random; a packet sent again is a new symbol.
  */
 sealed interface Frame {
-  int VERSION = 1;
+  /** A frame begins with this plus its kind. */
+  int HEAD = LinkVersion.NUMBER << 4;
 
   /**
    * A packet as it is.
@@ -81,7 +83,7 @@ sealed interface Frame {
 
   /**
    * A probe that may be answered outside the receiver's plan, as the sender's has a contact for
-   * that. Earlier versions read it as any other probe.
+   * that.
    */
   record Invitation() implements Frame {}
 
@@ -95,13 +97,13 @@ sealed interface Frame {
     ByteWriter out = new ByteWriter();
     switch (this) {
       case Source source ->
-          out.u8(VERSION << 4)
+          out.u8(HEAD)
               .u32(source.session())
               .varint(source.sequence())
               .varint(source.sequence() - source.floor())
               .raw(source.packet());
       case Repair repair ->
-          out.u8(VERSION << 4 | 1)
+          out.u8(HEAD | 1)
               .u32(repair.session())
               .varint(repair.start())
               .varint(repair.count())
@@ -109,7 +111,7 @@ sealed interface Frame {
               .u16(repair.lengths())
               .raw(repair.sum());
       case Spare spare ->
-          out.u8(VERSION << 4 | 7)
+          out.u8(HEAD | 7)
               .u32(spare.session())
               .varint(spare.start())
               .varint(spare.count())
@@ -117,16 +119,16 @@ sealed interface Frame {
               .u16(spare.lengths())
               .raw(spare.sum());
       case Report report ->
-          out.u8(VERSION << 4 | 2)
+          out.u8(HEAD | 2)
               .u32(report.session())
               .varint(report.arrived())
               .varint(report.missed())
               .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
               .raw(report.kept());
-      case Probe probe -> out.u8(VERSION << 4 | (probe.answer() ? 4 : 3));
-      case Invitation _ -> out.u8(VERSION << 4 | 3).u8(1);
-      case News news -> write(news.outages(), out.u8(VERSION << 4 | 5));
-      case Query _ -> out.u8(VERSION << 4 | 6);
+      case Probe probe -> out.u8(HEAD | (probe.answer() ? 4 : 3));
+      case Invitation _ -> out.u8(HEAD | 8);
+      case News news -> write(news.outages(), out.u8(HEAD | 5));
+      case Query _ -> out.u8(HEAD | 6);
     }
     return out.toBytes();
   }
@@ -149,14 +151,14 @@ sealed interface Frame {
     return outages;
   }
 
-  static Frame read(byte[] bytes) {
+  static int version(byte[] bytes) {
+    return new ByteReader(bytes).u8() >> 4;
+  }
+
+  /** Reads a frame of our {@link #version}. Gives null if it is of an unknown kind. */
+  static @Nullable Frame read(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    int first = in.u8();
-    if (first >> 4 != VERSION) {
-      throw new MalformedException(
-          "its frames are in format " + (first >> 4) + ", and this version reads " + VERSION);
-    }
-    return switch (first & 0xf) {
+    return switch (in.u8() - HEAD) {
       case 0 -> {
         int session = in.u32();
         long sequence = Ranges.number(in);
@@ -165,12 +167,13 @@ sealed interface Frame {
       case 1 ->
           new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
       case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
-      case 3 -> in.remaining() > 0 ? new Invitation() : new Probe(false);
+      case 3 -> new Probe(false);
       case 4 -> new Probe(true);
       case 5 -> new News(outages(new ByteReader(rest(in))));
       case 6 -> new Query();
       case 7 -> spare(in);
-      default -> throw new MalformedException("a frame is of an unknown kind");
+      case 8 -> new Invitation();
+      default -> null;
     };
   }
 

@@ -436,7 +436,7 @@ public final class Link {
 
   private void tidy() {
     long now = node.clock().now();
-    envelopes.clearOldAlarms(now);
+    envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
     neighbours
         .values()

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * sends it seals it, on its link thread, and any node gets the same bytes from the same keys.
  */
 final class Outgoing {
-  /** It stands where the length of the island's name would, which is never zero. */
-  private static final byte WITH_KEYS = 0;
 
   private Outgoing() {}
 
-  static byte[] reference(String to, StreamFrame streamFrame, StreamFrame.Piece fragment) {
+  /** {@code keyIds} names the keys that are in use now. */
+  static byte[] reference(
+      String to, int keyIds, StreamFrame streamFrame, StreamFrame.Piece fragment) {
     StreamFrame.Piece empty =
         new StreamFrame.Piece(
             fragment.renewed(),
@@ -27,15 +27,13 @@ final class Outgoing {
             fragment.number(),
             fragment.last(),
             new byte[0]);
-    byte[] head =
-        new StreamFrame(streamFrame.epoch(), streamFrame.theirEpoch(), streamFrame.format(), empty)
-            .toBytes();
-    return new ByteWriter().text(to).u32(checksum(fragment.bytes())).raw(head).toBytes();
-  }
-
-  /** From format 3, a reference begins with the keys that were in use when it was made. */
-  static byte[] withKeys(byte[] reference, int keyIds) {
-    return new ByteWriter().u8(WITH_KEYS).u32(keyIds).raw(reference).toBytes();
+    byte[] head = new StreamFrame(streamFrame.epoch(), streamFrame.theirEpoch(), empty).toBytes();
+    return new ByteWriter()
+        .u32(keyIds)
+        .text(to)
+        .u32(checksum(fragment.bytes()))
+        .raw(head)
+        .toBytes();
   }
 
   /**
@@ -44,11 +42,7 @@ final class Outgoing {
    */
   static @Nullable Packet make(byte[] reference, boolean asSent, Store store, Topology topology) {
     ByteReader in = new ByteReader(reference);
-    Integer keyIds = null;
-    if (reference[0] == WITH_KEYS) {
-      in.skip(1);
-      keyIds = in.u32();
-    }
+    int keyIds = in.u32();
     String to = in.text();
     int checksum = in.u32();
     byte[] head = in.raw(in.remaining());
@@ -58,7 +52,7 @@ final class Outgoing {
     if (bytes == null || checksum(bytes) != checksum || !topology.knows(to)) {
       return null;
     }
-    if (asSent && keyIds != null && keyIds != topology.keyring().keyIds(to)) {
+    if (asSent && keyIds != topology.keyring().keyIds(to)) {
       return null;
     }
     byte[] plain = new ByteWriter().raw(head).raw(bytes).toBytes();

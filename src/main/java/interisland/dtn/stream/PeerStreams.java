@@ -99,10 +99,6 @@ final class PeerStreams {
   /** The mission time of our first message after that, or 0. */
   public long unansweredSince;
 
-  /** The format that it has said it reads, or 0 if unknown. Before format 4, a 1 is left as 0. */
-  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-  public int theirFormat;
-
   public List<Streams> channels = List.of();
 
   /** What our stream frames give as our epoch. */

@@ -139,11 +139,8 @@ final class Reassembly {
             run.getLast().fragment.last(),
             bytes.toBytes());
     StreamFrame streamFrame =
-        new StreamFrame(
-            first.streamFrame.epoch(),
-            first.streamFrame.theirEpoch(),
-            first.streamFrame.format(),
-            whole);
+        new StreamFrame(first.streamFrame.epoch(), first.streamFrame.theirEpoch(), whole);
+
     runs.add(new Run(first.from, run.size(), streamFrame.toBytes()));
   }
 

@@ -3,6 +3,7 @@ package interisland.dtn.stream;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.dtn.link.LinkVersion;
 import interisland.dtn.link.Ranges;
 import interisland.federation.trust.Chain;
 import java.util.List;
@@ -12,19 +13,16 @@ import java.util.List;
  *
  * @param epoch the sender's
  * @param theirEpoch the receiver's as the sender knows it, or 0 before it has heard any
- * @param format the highest that the sender reads, in bits that format 1 leaves 0 and ignores
  */
-record StreamFrame(long epoch, long theirEpoch, int format, Body body) {
-  private static final int VERSION = 1;
+record StreamFrame(long epoch, long theirEpoch, Body body) {
   private static final int KEY_FRAME = 6;
   private static final int ACK = 7;
   private static final int LAST = 0x08;
   private static final int RENEWED = 0x10;
-  private static final int FORMAT_SHIFT = 5;
 
   /** The context in which stream frames are sealed. */
   static byte[] context() {
-    return new byte[] {'p', VERSION};
+    return LinkVersion.context('p');
   }
 
   sealed interface Body {
@@ -55,15 +53,14 @@ record StreamFrame(long epoch, long theirEpoch, int format, Body body) {
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
-    int flags = (format - 1) << FORMAT_SHIFT;
     switch (body) {
-      case Piece fragment -> write(out, flags, fragment);
+      case Piece fragment -> write(out, fragment);
       case KeyFrame cover -> {
-        cover.chain().write(out.u8(flags | KEY_FRAME));
-        write(out, 0, cover.head());
+        cover.chain().write(out.u8(KEY_FRAME));
+        write(out, cover.head());
       }
       case Ack ack -> {
-        out.u8(flags | (ack.renewed() ? RENEWED : 0) | ACK);
+        out.u8((ack.renewed() ? RENEWED : 0) | ACK);
         ack.channels().forEach(out::sized);
         ack.settled().forEach(out::varint);
       }
@@ -71,10 +68,9 @@ record StreamFrame(long epoch, long theirEpoch, int format, Body body) {
     return out.toBytes();
   }
 
-  private static void write(ByteWriter out, int flags, Piece fragment) {
+  private static void write(ByteWriter out, Piece fragment) {
     out.u8(
-            flags
-                | (fragment.renewed() ? RENEWED : 0)
+            (fragment.renewed() ? RENEWED : 0)
                 | (fragment.last() ? LAST : 0)
                 | fragment.channel().code())
         .varint(fragment.number())
@@ -87,19 +83,17 @@ record StreamFrame(long epoch, long theirEpoch, int format, Body body) {
     long theirEpoch = in.varint();
     int flags = in.u8();
     boolean renewed = (flags & RENEWED) != 0;
-    int format = 1 + (flags >> FORMAT_SHIFT);
     int kind = flags & ACK;
     if (kind == ACK) {
       List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> in.sized()).toList();
       List<Long> settled = StreamState.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
-      return new StreamFrame(epoch, theirEpoch, format, new Ack(renewed, channels, settled));
+      return new StreamFrame(epoch, theirEpoch, new Ack(renewed, channels, settled));
     }
     if (kind == KEY_FRAME) {
       Chain chain = Chain.read(in, StreamState.MAX_MESSAGE_FRAGMENTS);
-      return new StreamFrame(
-          epoch, theirEpoch, format, new KeyFrame(readPiece(in.u8(), in), chain));
+      return new StreamFrame(epoch, theirEpoch, new KeyFrame(readPiece(in.u8(), in), chain));
     }
-    return new StreamFrame(epoch, theirEpoch, format, readPiece(flags, in));
+    return new StreamFrame(epoch, theirEpoch, readPiece(flags, in));
   }
 
   private static Piece readPiece(int flags, ByteReader in) {

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.FadingAlarms;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Custody;
 import interisland.dtn.link.CustodyQueue;
@@ -223,13 +222,13 @@ final class StreamState {
     }
   }
 
-  /** Takes what was opened, and delivers a bounded number of messages, down to this channel. */
-  void deliver(List<Run> runs, Transport.Channel lowest) {
+  /** Takes what was opened, and delivers a bounded number of messages. */
+  void deliver(List<Run> runs) {
     budget = Transport.WORK_A_COMMAND;
     runs.forEach(this::receive);
     List<PeerStreams> ready =
         correspondents.busy().stream().filter(PeerStreams::hasMessage).toList();
-    for (Transport.Channel channel : BY_PRIORITY.subList(0, BY_PRIORITY.indexOf(lowest) + 1)) {
+    for (Transport.Channel channel : BY_PRIORITY) {
       for (PeerStreams each : ready) {
         PeerStreams them = correspondents.change(each.island);
         while (budget > 0 && them.on(channel).hasWholeMessage()) {
@@ -286,7 +285,7 @@ final class StreamState {
       correspondents.restart(them, true);
     }
     them.heardEpoch(streamFrame.epoch());
-    them.theirFormat = Math.max(them.theirFormat, streamFrame.format());
+
     them.heardAt = replica.time();
     them.unansweredSince = 0;
     if (them.owesRestart) {
@@ -448,8 +447,7 @@ final class StreamState {
   }
 
   private StreamFrame streamFrame(PeerStreams them, StreamFrame.Body body) {
-    return new StreamFrame(
-        them.announcedEpoch(), them.theirEpoch, ReplicatedMachine.NEWEST_FORMAT, body);
+    return new StreamFrame(them.announcedEpoch(), them.theirEpoch, body);
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {
@@ -467,8 +465,9 @@ final class StreamState {
     replica.alarms().clear("no-key", them.island);
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
     if (body instanceof StreamFrame.Piece fragment) {
-      byte[] reference = Outgoing.reference(them.island, streamFrame(them, fragment), fragment);
-      reference = Outgoing.withKeys(reference, known.keyring().keyIds(them.island));
+      int keyIds = known.keyring().keyIds(them.island);
+      byte[] reference =
+          Outgoing.reference(them.island, keyIds, streamFrame(them, fragment), fragment);
       offer.accept(lane, custody.addReference(lane, reference));
     } else {
       long self = known.number(known.self());

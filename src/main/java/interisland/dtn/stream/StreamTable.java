@@ -80,7 +80,7 @@ final class StreamTable {
 
   /** Whether we may have read messages of theirs, and have forgotten which. */
   boolean mayHaveForgotten(PeerStreams them) {
-    return (them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null);
+    return them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null;
   }
 
   boolean needsAck(PeerStreams them) {
@@ -125,7 +125,6 @@ final class StreamTable {
     them.channels = freshStreams();
     them.outgoingRenewed = outgoingRenewed;
     them.owesRestart = true;
-    them.theirFormat = 0;
   }
 
   void restartIncoming(PeerStreams them, boolean renewed) {

@@ -274,10 +274,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   @Override
   public Object apply(TransportCommand command) {
     switch (command) {
-      case TransportCommand.Receive(long proposer, List<Arrival> arrivals) ->
-          admit(new TransportCommand.Admit(proposer, List.of(), List.of(), arrivals));
       case TransportCommand.Admit admit -> admit(admit);
-      case TransportCommand.Deliver _ -> mail.deliver(List.of(), Channel.COPY);
+      case TransportCommand.Deliver _ -> mail.deliver(List.of());
       case TransportCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
       case TransportCommand.Resend resend ->
           mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
@@ -361,7 +359,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   private void admit(TransportCommand.Admit command) {
     List<Boolean> kept = command.sealed().stream().map(this::keep).toList();
-    mail.deliver(command.runs(), Channel.COPY);
+    mail.deliver(command.runs());
     Running now = running;
     if (now != null) {
       now.loop.execute(

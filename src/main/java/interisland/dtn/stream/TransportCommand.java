@@ -11,16 +11,11 @@ import java.util.function.Consumer;
 /** What changes the transport. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface TransportCommand extends Command<Boolean> {
-  /**
-   * Makes packets durable, in format 1.
-   *
-   * @param proposer tells nodes which of them is taking packets in
-   */
-  record Receive(long proposer, List<Arrival> arrivals) implements TransportCommand {}
 
   /**
    * Makes messages and packets durable, and hands the messages that are next to their readers.
    *
+   * @param proposer tells nodes which of them is taking packets in
    * @param heard the packets that the runs were made of
    * @param sealed the packets that are kept or opened as they came
    */

@@ -8,6 +8,9 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
+          new StreamsStep(), //
+          new SessionsStep(), //
+          new RequestsStep(), //
           new RelayStep());
 
   private Steps() {}

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * still on the old epoch, and a hub tells those behind it. It is not signed, as it is only shown to
  * an operator.
  *
- * <p>Format 3 has only the last sequences. They show nothing, since the backup may be of an origin
- * that had gone back in time and made other transactions. Format 4 has heads with their checks.
+ * <p>Sequences alone would show nothing, since the backup may be of an origin that had gone back in
+ * time and made other transactions. So each head has its check.
  */
 final class Carryover {
   /** Bounds the heads of a zone, of which the latest are kept. */
@@ -81,17 +81,6 @@ final class Carryover {
     }
   }
 
-  static void hear(Feed feed, Control.Carried told) {
-    begin(feed, new Epochs(feed.epoch(), told.epoch()));
-    told.sequences()
-        .forEach(
-            (id, sequence) -> {
-              if (feed.catalog.get(id) != null) {
-                feed.carried.put(id, sequence);
-              }
-            });
-  }
-
   /** Tells a subscriber about the zones that it holds, if it has yet to adopt that epoch. */
   static void tell(Context context, Feed feed, FeedSubscriber subscriber, long epoch) {
     if (!new Epochs(subscriber.state.epoch, epoch).equals(feed.state.carriedBetween)) {
@@ -139,7 +128,7 @@ final class Carryover {
   private static void begin(Feed feed, Epochs epochs) {
     if (!epochs.equals(feed.state.carriedBetween)) {
       feed.state.carriedBetween = epochs;
-      feed.carried.clear();
+
       feed.carriedHeads.clear();
     }
   }

@@ -113,16 +113,12 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<Long> unoffered = List.of();
 
-    /** The epochs that {@link Feed#carried} is about. */
+    /** The epochs that {@link Feed#carriedHeads} is about. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     Carryover.@Nullable Epochs carriedBetween;
 
     /** Why the last session was given up, until a message applies again. */
     @Nullable String rejection;
-
-    /** In format 2, how many sessions have ended at a transaction in a row. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    int failures;
 
     /** By zone, how often its next transaction has failed when the origin itself sent it. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -131,10 +127,6 @@ final class Feed {
     /** Why a transaction last failed. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable String failure;
-
-    /** Whether the session's patterns name zones one by one, so as to leave some out. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean narrowed;
 
     /**
      * Partial replicas whose history is not the origin's, and from format 4 whole ones that have
@@ -238,9 +230,8 @@ final class Feed {
   final StoredMap<Holding> holdings;
 
   /** See {@link Carryover}. */
-  final StoredMap<Long> carried;
-
   final StoredMap<Carryover.Heads> carriedHeads;
+
   final Seals seals;
   final Copies copies;
   final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
@@ -262,7 +253,6 @@ final class Feed {
     Store store = context.store();
     catalog = new Catalog(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
-    carried = new StoredMap<>(store, FeedTable.CARRIED.key(origin), Long.class);
     carriedHeads =
         new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
     seals = new Seals(store, origin);
@@ -437,7 +427,6 @@ final class Feed {
     context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(state));
     catalog.flush();
     holdings.flush();
-    carried.flush();
     carriedHeads.flush();
     seals.flush();
     copies.flush();

@@ -77,7 +77,6 @@ final class FeedFounding {
       }
       behind.forEach(
           (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
-      feed.subscribers.values().forEach(each -> each.state.seeded = true);
     }
   }
 

@@ -177,7 +177,7 @@ final class FeedReceiver {
                 feed.touched.add(run.id());
                 feed.state.forked.remove(run.id());
                 feed.state.rejection = null;
-                feed.state.failures = 0;
+
                 feed.state.failed.remove(run.id());
                 replicas.refresh(feed, feed.catalog.require(run.id()));
               });

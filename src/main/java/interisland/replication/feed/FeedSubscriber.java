@@ -56,17 +56,9 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long notice;
 
-    /** The zones that are kept for it only because a lost hub may have given them to it. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<Long> guessed = new TreeSet<>();
-
-    /** Whether it began to open in format 3, which forgot its places. */
+    /** Whether its places in the zones are unknown, until its opening is complete. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean placeless;
-
-    /** Whether it was founded together with us, and so reads format 4 though it has not said so. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean seeded;
 
     /** The time of the hiding note that it has been sent, or 0. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -75,10 +67,6 @@ final class FeedSubscriber {
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;
-
-    /** Whether its format was unknown when its notice was sent, so that it may have ignored it. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean noticeInDoubt;
 
     /** The islands that an earlier plan put behind it during this session. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)

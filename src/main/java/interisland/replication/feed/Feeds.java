@@ -388,6 +388,14 @@ public final class Feeds implements StateModule<FeedCommand> {
     registry().settings.chosenSerials = new TreeSet<>(apexes);
   }
 
+  /**
+   * Ends every session, once the messages on their way have been dropped at both ends and nobody
+   * has forgotten anything else. The history stays, and subscribers open new sessions.
+   */
+  public void endSessions() {
+    sessions.endAll();
+  }
+
   private FeedFounding founding() {
     return new FeedFounding(context, registry(), serving, heartbeats, reporter);
   }

@@ -36,17 +36,12 @@ final class Handover {
     this.topology = topology;
   }
 
-  /** Whether the upstream can be asked. Before format 4, being current by its way has to do. */
-  boolean canAsk(Feed feed) {
-    return feed.state.upstream != null;
-  }
-
   boolean isDue(Feed feed) {
     Feed.State state = feed.state;
     return state.open
         && state.beating
         && state.question == null
-        && ((!toClose(feed).isEmpty() && canAsk(feed))
+        && ((!toClose(feed).isEmpty())
             || feed.subscribers.values().stream().anyMatch(each -> isReady(feed, each)));
   }
 
@@ -70,12 +65,8 @@ final class Handover {
         .filter(each -> isReady(feed, each))
         .forEach(each -> question.askers.put(each.island, each.state.session));
     feed.state.question = question;
-    if (canAsk(feed)) {
-      question.former.addAll(toClose(feed));
-      send(feed, upstream, feed.state.session, new Control.Ask());
-    } else {
-      answered(feed);
-    }
+    question.former.addAll(toClose(feed));
+    send(feed, upstream, feed.state.session, new Control.Ask());
   }
 
   void asked(Feed feed, FeedSubscriber subscriber) {

@@ -251,7 +251,6 @@ final class Heartbeats {
     if (added.stream().anyMatch(feed::declines)) {
       feed.endSession(); // only an opening can tell the upstream not to send it
     }
-    feed.state.widened |= feed.state.narrowed && !added.isEmpty();
   }
 
   private void confirmRestore(Feed feed, long time) {

@@ -1,8 +1,5 @@
 package interisland.replication.feed;
 
-import interisland.dns.ZonePattern;
-import interisland.replication.feed.wire.Catalog;
-import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
@@ -37,8 +34,6 @@ final class Opening {
           .filter(listing -> feed.declines(listing) || feed.isStopped(listing.id()))
           .forEach(listing -> opening.unwanted.add(listing.id()));
     }
-    // An origin before format 3 cannot pause a zone, and takes a position past its head for a fork.
-    feed.state.narrowed = false;
     return opening.messages();
   }
 
@@ -47,14 +42,13 @@ final class Opening {
       return List.of(
           new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of(), false));
     }
-    List<ZonePattern> patterns = patterns(feed);
     List<Control.Position> positions = positions();
     List<Control.Open> messages = new ArrayList<>();
     for (int start = 0; start == 0 || start < positions.size(); start += Control.MAX_POSITIONS) {
       int end = Math.min(positions.size(), start + Control.MAX_POSITIONS);
       messages.add(
           new Control.Open(
-              patterns,
+              state.wanted,
               feed.epoch(),
               state.beat.number(),
               state.beat.root(),
@@ -62,22 +56,6 @@ final class Opening {
               end < positions.size()));
     }
     return messages;
-  }
-
-  /**
-   * A zone with a position is sent whatever the patterns, so narrowed ones name only the others.
-   */
-  static List<ZonePattern> patterns(Feed feed) {
-    Feed.State state = feed.state;
-    if (!state.narrowed) {
-      return state.wanted;
-    }
-    return feed.catalog.all().stream()
-        .filter(listing -> listing.shape().whole() && feed.takes(listing.apex()))
-        .filter(listing -> feed.held(listing.id()) == null || state.refills.contains(listing.id()))
-        .map(listing -> new ZonePattern(listing.apex()))
-        .limit(Choice.MAX_PATTERNS)
-        .toList();
   }
 
   private List<Control.Position> positions() {
@@ -90,12 +68,6 @@ final class Opening {
                 id, zone.head().sequence(), Control.Position.check(id, zone.head()), mode(id)));
       }
     }
-    unwanted.stream()
-        .filter(id -> !feed.isStopped(id))
-        .forEach(
-            id ->
-                positions.add(new Control.Position(id, Catalog.MAX_NUMBER, 0, Control.Mode.PAUSE)));
-    positions.removeIf(position -> state.narrowed && unwanted.contains(position.id()));
     return positions;
   }
 

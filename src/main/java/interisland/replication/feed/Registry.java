@@ -258,7 +258,7 @@ final class Registry {
       state.inherited = List.of();
       changed(feed.origin);
     }
-    serving.standIns.review(feed);
+
     for (FeedSubscriber spent :
         feed.subscribers.values().stream()
             .filter(each -> each.isStandIn() && each.cursors.rows().isEmpty())

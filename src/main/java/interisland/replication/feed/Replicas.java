@@ -367,7 +367,7 @@ final class Replicas {
     feed.holdings.put(id, new Holding(floor, List.of(), head.sequence()));
     feed.state.refills.remove(id);
     feed.state.failed.remove(id);
-    feed.state.widened |= feed.state.narrowed;
+
     feed.state.forked.remove(id);
     feed.touched.add(id);
     refresh(feed, listing);

@@ -101,10 +101,7 @@ final class Reporter {
       return;
     }
     if (isSettled(feed, context.replica().time())) {
-      if (!handover.canAsk(feed)) {
-        List.copyOf(state.formerSessions.keySet()).forEach(island -> handover.close(feed, island));
-      }
-      state.direct &= !isDetourOver(feed, context.replica().time());
+      state.direct = false;
     }
     String upstream = upstream(feed, context.replica().time());
     if (state.upstream != null && !upstream.equals(state.upstream)) {
@@ -119,7 +116,7 @@ final class Reporter {
       opening.stream().skip(1).forEach(open -> send(feed, upstream, state.session, open));
     } else if (state.widened) {
       state.widened = false;
-      testify(feed, upstream, new Control.Widen(Opening.patterns(feed)));
+      testify(feed, upstream, new Control.Widen(state.wanted));
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed));
@@ -139,14 +136,12 @@ final class Reporter {
     return feed.state.direct || bypass.isNeeded(feed, planned, now) ? feed.origin : planned;
   }
 
-  /**
-   * Whether every zone is current in this session, and a detour or a former session waits for that.
-   */
+  /** Whether every zone is current in this session, and a detour waits only for that. */
   private boolean isSettled(Feed feed, long now) {
     Feed.State state = feed.state;
     return state.open
         && state.beating
-        && ((!state.formerSessions.isEmpty() && !handover.canAsk(feed)) || isDetourOver(feed, now))
+        && isDetourOver(feed, now)
         && feed.holdings.rows().keySet().stream().allMatch(id -> isCurrent(feed, id));
   }
 

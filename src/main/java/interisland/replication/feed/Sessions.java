@@ -147,6 +147,7 @@ final class Sessions implements Transport.Reader {
       case Control.Close close when close.keepHistory() && StandIns.isNotice(control.session()) ->
           stoodIn(from, origin, control.session());
       case Control.Close close -> close(from, control, close.keepHistory());
+      case Control.Other _ -> {}
       case Control.Ask _ -> withSubscriber(from, control, handover::asked);
       case Control.Kept _ -> {
         Feed feed = followed(from, origin, control.session());
@@ -158,12 +159,6 @@ final class Sessions implements Transport.Reader {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
           forked(feed, forked.ids());
-        }
-      }
-      case Control.Carried carried -> {
-        Feed feed = followed(from, origin, control.session());
-        if (feed != null) {
-          Carryover.hear(feed, carried);
         }
       }
       case Control.CarriedHeads carried -> {
@@ -221,6 +216,25 @@ final class Sessions implements Transport.Reader {
         }
         registry.get().changed(feed.origin);
       }
+    }
+  }
+
+  /** See {@link Feeds#endSessions}. */
+  void endAll() {
+    for (Feed feed : registry.get().all()) {
+      if (!feed.own) {
+        feed.endSession();
+        feed.state.forgottenAsked = null;
+      }
+      if (feed.state.offeredEpoch > feed.epoch()) {
+        ShortLeaps.tell(context, feed.origin, feed.state.offeredEpoch);
+      }
+      for (FeedSubscriber subscriber : feed.subscribers.values()) {
+        subscriber.state.suspended = true;
+        // Its close may be among the lost messages. If so, it answers this notice with another.
+        serving.standIns.announce(feed, subscriber);
+      }
+      registry.get().changed(feed.origin);
     }
   }
 

@@ -102,26 +102,9 @@ final class StandIns {
   /** Sends a subscriber a new notice. */
   void announce(Feed feed, FeedSubscriber subscriber) {
     subscriber.state.notice = NOTICES + feed.nextNumber();
-    sendNotice(feed, subscriber);
-  }
-
-  private void sendNotice(Feed feed, FeedSubscriber subscriber) {
-    subscriber.state.noticeInDoubt = false;
     context.send(
         subscriber.island,
         new Control(feed.origin, subscriber.state.notice, new Control.Close(true)));
-  }
-
-  /**
-   * Stops waiting for the islands that have turned out to be too old to answer a notice. One that
-   * turns out to read format 4 is sent it again, as it may have been upgraded since.
-   */
-  void review(Feed feed) {
-    for (FeedSubscriber subscriber : feed.subscribers.values()) {
-      if (subscriber.state.notice != 0 && subscriber.state.noticeInDoubt) {
-        sendNotice(feed, subscriber);
-      }
-    }
   }
 
   private void keep(
@@ -155,11 +138,6 @@ final class StandIns {
             SortedMap<String, Long> confirmed = new TreeMap<>(Map.of(key, sequence));
             standIn.cursors.put(id, new Cursor(Cursor.Spot.PAUSED, 0, sequence, confirmed, false));
             feed.touched.add(id);
-          }
-          if (requireNonNull(hub.cursors.get(id)).confirmed().containsKey(key)) {
-            standIn.state.guessed.remove(id);
-          } else if (needsMore && old == null) {
-            standIn.state.guessed.add(id);
           }
         });
   }

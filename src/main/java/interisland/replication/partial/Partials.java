@@ -386,6 +386,14 @@ public final class Partials implements StateModule<PartialCommand> {
     flush();
   }
 
+  /**
+   * Asks again for every held or outstanding name, once the origins have dropped their
+   * subscriptions. Each zone ages until its origin has confirmed it.
+   */
+  public void askAgain() {
+    asking.askAgain();
+  }
+
   @Override
   public Keyspace keyspace() {
     return Keyspace.PARTIAL;

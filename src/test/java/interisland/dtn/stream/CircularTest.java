@@ -265,7 +265,11 @@ class CircularTest {
   private static void hand(Island island, Packet packet) {
     var arrival = new Arrival("r", 0, 0, packet.toBytes());
     var _ =
-        island.gateways.getFirst().state.propose(new TransportCommand.Receive(0, List.of(arrival)));
+        island
+            .gateways
+            .getFirst()
+            .state
+            .propose(new TransportCommand.Admit(0, List.of(), List.of(), List.of(arrival)));
   }
 
   @Test

@@ -17,16 +17,16 @@ class OutgoingTest {
     MemoryStore store = new MemoryStore();
     store.put(StreamTable.outboxKey("b", Channel.DELTA, 0), new byte[] {1, 7});
     var fragment = new StreamFrame.Piece(false, Channel.DELTA, 0, true, new byte[] {7});
-    byte[] ofFormat2 = Outgoing.reference("b", new StreamFrame(1, 1, 3, fragment), fragment);
+    var frame = new StreamFrame(1, 1, fragment);
     int keyIds = topology.keyring().keyIds("b");
-    byte[] current = Outgoing.withKeys(ofFormat2, keyIds);
-    byte[] earlier = Outgoing.withKeys(ofFormat2, keyIds + 1);
+    byte[] current = Outgoing.reference("b", keyIds, frame, fragment);
+    byte[] earlier = Outgoing.reference("b", keyIds + 1, frame, fragment);
 
     assertThat(Outgoing.make(earlier, true, store, topology)).isNull();
     assertThat(Outgoing.make(earlier, false, store, topology)).isNotNull();
     assertThat(Outgoing.make(current, true, store, topology))
         .isNotNull()
         .usingRecursiveComparison()
-        .isEqualTo(Outgoing.make(ofFormat2, true, store, topology));
+        .isEqualTo(Outgoing.make(earlier, false, store, topology));
   }
 }

@@ -23,7 +23,7 @@ public final class AnsweredNames {
     if ((message[0] & 0xff) == Receipt.TAG) {
       return List.of();
     }
-    return NameRequest.readMessage(message).requests().stream()
+    return NameRequest.Message.read(message).requests().stream()
         .filter(request -> request.kind() == NameRequest.Kind.ASK)
         .map(NameRequest::name)
         .toList();

@@ -312,7 +312,7 @@ class PartialsTest {
       byte[] bytes = Arrays.copyOf(message.bytes(), message.bytes().length - random.nextInt(2));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       try {
-        assertThat(i % 2 == 0 ? NameRequest.readMessage(bytes) : Reply.read(bytes)).isNotNull();
+        assertThat(i % 2 == 0 ? NameRequest.Message.read(bytes) : Reply.read(bytes)).isNotNull();
       } catch (MalformedException expected) {
         malformed++;
       }

@@ -90,7 +90,7 @@ class RandomEditsTest {
           .as("no replica needed repair, seed %d", seed)
           .filteredOn(message -> message.channel() == Transport.Channel.REQUEST)
           .filteredOn(message -> (message.bytes()[0] & 0x80) == 0)
-          .flatMap(message -> NameRequest.readMessage(message.bytes()).requests())
+          .flatMap(message -> NameRequest.Message.read(message.bytes()).requests())
           .noneMatch(request -> request.kind() == NameRequest.Kind.RESEND);
       for (Island asker : askers) {
         check(asker);

@@ -24,7 +24,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int FORKED = 4;
   private static final int UNKNOWN = 5;
   private static final int AWAIT = 6;
-  private static final int CARRIED = 7;
   private static final int ASK = 8;
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
@@ -84,12 +83,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** From the upstream: these zones' positions are not in its history. */
   public record Forked(List<Long> ids) implements Body {}
-
-  /**
-   * From the upstream, in format 3: the restore that began this epoch had the zones up to these
-   * sequences.
-   */
-  public record Carried(long epoch, SortedMap<Long, Long> sequences) implements Body {}
 
   /** From the upstream: the restore that began this epoch had these heads in its history. */
   public record CarriedHeads(long epoch, List<Position> heads) implements Body {}
@@ -155,6 +148,9 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   public record Unknown() implements Body {}
+
+  /** Of a kind that this version does not know. */
+  public record Other() implements Body {}
 
   /**
    * What a subscriber wants of a zone. An upstream takes a mode that it does not know for the
@@ -224,19 +220,10 @@ public record Control(String origin, long session, Body body, Evidence evidence)
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
-      case Carried carried -> {
-        table.u8(CARRIED).varint(carried.epoch()).varint(carried.sequences().size());
-        carried
-            .sequences()
-            .forEach(
-                (id, sequence) -> {
-                  ids.write(table, id);
-                  table.varint(sequence);
-                });
-      }
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
+      case Other _ -> table.u8(0xff);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
       case Note note ->
@@ -270,13 +257,13 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Diverged _ -> table.u8(DIVERGED);
     }
     evidence.write(table);
-    ByteWriter out = new ByteWriter().u8(FeedEnvelope.FORMAT).text(origin).varint(session);
+    ByteWriter out = new ByteWriter().text(origin).varint(session);
     Packing.write(out, table);
     return out.toBytes();
   }
 
   public static Control decode(byte[] message) {
-    ByteReader in = FeedEnvelope.open(message);
+    ByteReader in = new ByteReader(message);
     String origin = in.text();
     long session = in.varint();
     ByteReader table = Packing.read(in);
@@ -297,17 +284,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
-      case AWAIT ->
-          new Await(
-              in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
-              in.varint());
-      case CARRIED -> {
-        Carried carried = new Carried(in.varint(), new TreeMap<>());
-        for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
-          carried.sequences().put(ids.read(in), number(in));
-        }
-        yield carried;
-      }
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
@@ -336,7 +312,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case KEPT -> new Kept();
       case COMPARE -> new Compare();
       case DIVERGED -> new Diverged();
-      default -> throw new MalformedException("a feed control message of an unknown kind");
+      default -> new Other();
     };
   }
 

@@ -2,7 +2,6 @@ package interisland.replication.feed.wire;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.base.codec.MalformedException;
 import interisland.dtn.stream.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record FeedEnvelope(
     String origin, long session, long after, boolean more, @Nullable Integer trail, byte[] body) {
-  static final int FORMAT = 1;
 
-  /** In place of the format, before an envelope that has a trail. Only format 4 reads it. */
-  private static final int WITH_TRAIL = 2;
+  /** A flag of the first byte. */
+  private static final int WITH_TRAIL = 1;
 
   public static final int MAX_BODY_BYTES = Transport.MAX_MESSAGE_BYTES - 1024;
 
@@ -28,33 +26,17 @@ public record FeedEnvelope(
 
   public byte[] encode() {
     ByteWriter out =
-        trail == null ? new ByteWriter().u8(FORMAT) : new ByteWriter().u8(WITH_TRAIL).u32(trail);
+        trail == null ? new ByteWriter().u8(0) : new ByteWriter().u8(WITH_TRAIL).u32(trail);
     return out.text(origin).varint(session).varint(after << 1 | (more ? 1 : 0)).raw(body).toBytes();
   }
 
   public static FeedEnvelope decode(byte[] message) {
     ByteReader in = new ByteReader(message);
-    Integer trail = null;
-    if (in.u8() == WITH_TRAIL) {
-      trail = in.u32();
-    } else {
-      in = open(message);
-    }
+    Integer trail = (in.u8() & WITH_TRAIL) == 0 ? null : in.u32();
     String origin = in.text();
     long session = in.varint();
     long order = in.varint();
     return new FeedEnvelope(
         origin, session, order >>> 1, (order & 1) == 1, trail, in.raw(in.remaining()));
-  }
-
-  /** Reads past the format that starts every message of the feeds. */
-  static ByteReader open(byte[] message) {
-    ByteReader in = new ByteReader(message);
-    int format = in.u8();
-    if (format != FORMAT) {
-      throw new MalformedException(
-          "a feed message is in format " + format + ", and this version reads format " + FORMAT);
-    }
-    return in;
   }
 }

@@ -21,7 +21,7 @@ public enum FeedTable {
   PARTS(12),
   PARKED(13),
   FLOORS(14),
-  CARRIED(15),
+
   LONG_LISTS(16),
   CARRIED_HEADS(17),
   CEDED(18),

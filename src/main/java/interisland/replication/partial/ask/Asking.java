@@ -118,11 +118,6 @@ public final class Asking {
     origins.values().forEach(origin -> origin.backlog.save());
   }
 
-  /** Format 1 could lose a reply, and with it both answers and changes. */
-  void upgrade() {
-    origins.values().forEach(again::upgraded);
-  }
-
   public void suffixesMoved() {
     origins.values().forEach(leftovers::endLost);
   }
@@ -178,6 +173,10 @@ public final class Asking {
 
   public void restored() {
     origins.values().forEach(recovery::restored);
+  }
+
+  public void askAgain() {
+    origins.values().forEach(recovery::interrupted);
   }
 
   public void serveStale(String island, long time) {

@@ -22,26 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class AskingAgain {
   private static final int NAMES_AT_ONCE = 1000;
-  private static final long OVERDUE_MS = 50_000;
 
   /** Which names. The constants' names are part of the disk format. */
   enum Scope {
     /** Outstanding names, after their queue was emptied. */
     OUTSTANDING,
-    /** Names that were requested in format 1, and are long overdue. */
-    SENT,
     HELD,
-    /** Held names, unless the origin can check them. */
-    UNCHECKED,
     /** Names that were held, and that a zone sent afresh lacks. */
     LOST,
     /** Not names, but the zones that are in doubt. Each is compared with its origin's history. */
     DOUBTED
   }
 
-  private record Review(Scope scope, byte[] prefix, byte[] from, long sentBy) {
+  private record Review(Scope scope, byte[] prefix, byte[] from) {
     boolean isOfHeldNames() {
-      return scope != Scope.OUTSTANDING && scope != Scope.SENT;
+      return scope != Scope.OUTSTANDING;
     }
   }
 
@@ -53,50 +48,23 @@ final class AskingAgain {
     this.transport = transport;
   }
 
-  void upgraded(Origin origin) {
-    replica.store().put(PartialTable.UPGRADED.key(origin.island).toBytes(), Cbor.encode(0L));
-  }
-
-  /**
-   * The origin had told everything at this time. What format 1 may have lost is sought only once
-   * replies have flowed for a round trip, so that no request on its way is repeated (P7).
-   */
-  void toldAll(Origin origin, long time) {
-    byte[] unanswered = PartialTable.UNANSWERED.key(origin.island).toBytes();
-    if (replica.store().get(unanswered) != null) {
-      replica.store().delete(unanswered);
-      begin(origin, Scope.OUTSTANDING);
-    }
-    byte[] key = PartialTable.UPGRADED.key(origin.island).toBytes();
-    byte[] row = replica.store().get(key);
-    long first = row == null ? 0 : Cbor.decode(row, Long.class);
-    long now = replica.time();
-    if (row != null && (first == 0 || first > now)) {
-      replica.store().put(key, Cbor.encode(now));
-    } else if (row != null && time - first > 2 * (now - time) + OVERDUE_MS) {
-      replica.store().delete(key);
-      begin(origin, Scope.SENT, PartialTable.OUTSTANDING.key(origin.island).toBytes(), first);
-      begin(origin, Scope.UNCHECKED);
-    }
-  }
-
   void begin(Origin origin, Scope scope) {
     byte[] prefix =
         switch (scope) {
-          case HELD, UNCHECKED, LOST -> Holdings.PREFIX;
-          case OUTSTANDING, SENT -> PartialTable.OUTSTANDING.key(origin.island).toBytes();
+          case HELD, LOST -> Holdings.PREFIX;
+          case OUTSTANDING -> PartialTable.OUTSTANDING.key(origin.island).toBytes();
           case DOUBTED -> Repairs.prefix(origin);
         };
-    begin(origin, scope, prefix, 0);
+    begin(origin, scope, prefix);
   }
 
   void begin(Origin origin, Scope scope, Name apex) {
     byte[] prefix = scope == Scope.DOUBTED ? Repairs.key(origin, apex) : Holdings.prefix(apex);
-    begin(origin, scope, prefix, 0);
+    begin(origin, scope, prefix);
   }
 
-  private void begin(Origin origin, Scope scope, byte[] prefix, long sentBy) {
-    Review review = new Review(scope, prefix, prefix, sentBy);
+  private void begin(Origin origin, Scope scope, byte[] prefix) {
+    Review review = new Review(scope, prefix, prefix);
     if (Page.read(replica.store(), prefix, Store.after(prefix), 0).next() != null) {
       origin.reviews.add(Cbor.encode(review));
     }
@@ -120,31 +88,22 @@ final class AskingAgain {
       return;
     }
     Review review = first(origin);
-    byte[] next = null;
-    if (review.scope != Scope.UNCHECKED) {
-      Page page =
-          Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
-      page.rows().forEach(row -> ask(origin, review, row));
-      next = page.next();
-    }
+    Page page = Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
+    page.rows().forEach(row -> ask(origin, review, row));
+    byte[] next = page.next();
     if (next == null) {
       origin.reviews.dropFirst();
     } else {
-      origin.reviews.replaceFirst(
-          Cbor.encode(new Review(review.scope, review.prefix, next, review.sentBy)));
+      origin.reviews.replaceFirst(Cbor.encode(new Review(review.scope, review.prefix, next)));
     }
   }
 
   private void ask(Origin origin, Review review, Page.Row row) {
     Scope scope = review.scope;
     byte[] prefix = review.prefix;
-    if (scope == Scope.OUTSTANDING || scope == Scope.SENT) {
+    if (scope == Scope.OUTSTANDING) {
       Wanted wanted = Wanted.read(row.value());
-      boolean overdue =
-          wanted.waiters() == 0 && wanted.sentAt() != 0 && wanted.sentAt() <= review.sentBy;
-      if (scope == Scope.OUTSTANDING || overdue) {
-        origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
-      }
+      origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
     } else if (scope == Scope.DOUBTED) {
       Name apex = Name.fromWire(row.key(), Repairs.prefix(origin).length);
       compare(origin, apex, Repairs.Doubt.of(row.value()));

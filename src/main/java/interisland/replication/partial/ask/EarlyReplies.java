@@ -66,9 +66,8 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
   }
 
   boolean isDue(Origin origin, long now) {
-    return (!origin.early.isEmpty() && isDue(origin, origin.early.first(), now))
-        || origin.earlyByZone.apexes().stream()
-            .anyMatch(apex -> isDue(origin, origin.earlyByZone.first(apex), now));
+    return origin.earlyByZone.apexes().stream()
+        .anyMatch(apex -> isDue(origin, origin.earlyByZone.first(apex), now));
   }
 
   private boolean isDue(Origin origin, byte[] queued, long now) {
@@ -79,9 +78,6 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
   void release(Origin origin) {
     long now = replica.elapsed();
     int left = AT_ONCE;
-    for (; left > 0 && !origin.early.isEmpty() && isDue(origin, now); left--) {
-      settle(origin, Cbor.decode(origin.early.take(), Early.class));
-    }
     ZoneQueues queues = origin.earlyByZone;
     for (Name apex : List.copyOf(queues.apexes())) {
       for (;

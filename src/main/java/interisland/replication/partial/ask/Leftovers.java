@@ -85,34 +85,6 @@ record Leftovers(
     }
   }
 
-  /**
-   * On entering format 4. A zone that has come back may have sections from before it left, and may
-   * have shown them while it awaited a repair. So it is emptied, and sent afresh.
-   */
-  void clearEarlier(Origin origin) {
-    endLost(origin);
-    for (Name apex : underWay(origin)) {
-      boolean suspect =
-          repairs.has(origin, apex) || (!origin.staged(apex).isEmpty() && !hasNames(apex));
-      if (suspect && repairs.doubt(origin, apex) == null && !lists.isForked(apex)) {
-        end(origin, apex);
-        Zone zone = replica.zones().snapshot().get(apex);
-        if (zone != null && !zone.whole()) {
-          replica.zones().installPartial(apex, zone.info().withConfirmedAt(0), zone.head());
-          listener.zoneChanged(apex);
-        }
-        repairs.begin(origin, apex, false);
-      }
-    }
-  }
-
-  /** On entering format 4, clears the rows that are of no one origin. */
-  void clearEarlier() {
-    SortedSet<Name> apexes = apexes(PartialTable.DIGESTS.key().toBytes());
-    apexes.addAll(apexes(Holdings.PREFIX));
-    apexes.forEach(this::zoneChanged);
-  }
-
   private boolean hasNames(Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
     return zone != null && !zone.whole() && zone.size() > 0;

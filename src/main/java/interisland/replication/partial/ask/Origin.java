@@ -12,6 +12,8 @@ import interisland.replication.partial.wire.RequestCounts;
 import interisland.replication.partial.wire.Turn;
 import interisland.replication.partial.wire.TurnQueue;
 import interisland.replication.partial.wire.ZoneQueues;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ public final class Origin {
    *
    * @param sentAt the mission time of its request, or 0 while it is queued
    * @param turn the best of its requesters'
-   * @param waiters 0 if it was stored in format 1, and so is not in the backlog
+   * @param waiters 0 if it is not counted in the backlog until it is asked for again
    * @param number its number in the backlog
    * @param twoAnswers two zones have answered it, and neither has been sealed since
    */
@@ -67,7 +69,6 @@ public final class Origin {
   public final String island;
   final TurnQueue unsent;
   final StoredQueue parked;
-  final StoredQueue early;
   final StoredQueue ended;
   final StoredQueue late;
   final ZoneQueues earlyByZone;
@@ -82,9 +83,8 @@ public final class Origin {
     this.replica = replica;
     this.island = island;
     store = replica.store();
-    unsent = new TurnQueue(store, island, PartialTable.UNSENT_BY_TURN, PartialTable.UNSENT);
+    unsent = new TurnQueue(store, island, PartialTable.UNSENT_BY_TURN);
     parked = new StoredQueue(store, PartialTable.PARKED.key(island).toBytes());
-    early = new StoredQueue(store, PartialTable.EARLY.key(island).toBytes());
     ended = new StoredQueue(store, PartialTable.ENDED.key(island).toBytes());
     late = new StoredQueue(store, PartialTable.LATE.key(island).toBytes());
     earlyByZone = new ZoneQueues(store, PartialTable.EARLY_BY_ZONE.key(island).toBytes());
@@ -189,9 +189,10 @@ public final class Origin {
     }
   }
 
-  /** Takes queued requests for one message in the format that the origin reads. */
+  /** Takes queued requests for one message . */
   byte[] writeMessage(int maxBytes, Expiry expiry) {
-    ByteWriter message = NameRequest.startMessage(Math.max(1, replica.time()));
+    List<NameRequest> requests = new ArrayList<>();
+    int bytes = 0;
     long sent = requestsSent(store);
     int names = 0;
     // A message is read only once it is whole, so even in one lane light requests have their own.
@@ -210,10 +211,11 @@ public final class Origin {
           && !expiry.confirmForget(this, request)) {
         continue;
       }
-      message.raw(request.toBytes());
-    } while (++names < NAMES_PER_MESSAGE && message.size() < maxBytes && unsent.hasNext(heavy));
+      requests.add(request);
+      bytes += request.toBytes().length;
+    } while (++names < NAMES_PER_MESSAGE && bytes < maxBytes && unsent.hasNext(heavy));
     store.put(SENT_COUNT, new ByteWriter().varint(sent).toBytes());
-    return message.toBytes();
+    return new NameRequest.Message(Math.max(1, replica.time()), requests).toBytes();
   }
 
   StoredQueue staged(Name apex) {
@@ -237,7 +239,7 @@ public final class Origin {
   void startOver() {
     unsent.clear();
     parked.clear();
-    early.clear();
+
     earlyByZone.clear();
     ended.clear();
     reviews.clear();

@@ -58,7 +58,7 @@ final class Recovery {
 
   /** This island was restored, so its names may be older than some that it has shown (P2). */
   void restored(Origin origin) {
-    // What the origin reads is not known yet, but only format 3 puts a check in its seals.
+
     askAgain(origin, false, zone -> ReplySection.check(zone.head()) != 0);
     for (Zone zone : zonesOf(origin.island)) {
       // Even a replica with no names shows its serial, in the status and in an override's denial.
@@ -89,6 +89,11 @@ final class Recovery {
     askAgain(origin, true, _ -> true);
   }
 
+  /** Both ends have dropped all that was under way, and the origin has forgotten nothing else. */
+  void interrupted(Origin origin) {
+    askAgain(origin, false, _ -> true);
+  }
+
   private void askAgain(Origin origin, boolean suspect, Predicate<Zone> comparable) {
     startOver(origin, new Doubt(false, suspect, false), comparable);
     origin.dropLateReplies();
@@ -106,18 +111,15 @@ final class Recovery {
 
   /** Sees that a reply, as it arrives, follows the last. If not, the origin went back in time. */
   void follow(Origin origin, Reply reply, byte[] message) {
-    Reply.Extras extras = reply.extras();
+
     RequestCounts applied = origin.applied;
-    if (applied.previous != UNREAD
-        && applied.previous != (extras == null ? 0 : extras.previous())) {
+    if (applied.previous != UNREAD && applied.previous != reply.extras().previous()) {
       repair(origin, true);
       origin.dropLateReplies();
       applied.late = reply.late();
     }
-    if (extras != null || applied.previous != 0) {
-      applied.previous = extras == null ? 0 : Reply.hash(message);
-      applied.save();
-    }
+    applied.previous = Reply.hash(message);
+    applied.save();
   }
 
   private void repair(Origin origin, boolean suspect) {
@@ -176,7 +178,7 @@ final class Recovery {
     boolean behind =
         zone.head().epoch() == seal.epoch() && seal.isBehind(zone.head()) && !apex.isRoot();
     if (behind && !repairs.isOvertaken(origin, apex)) {
-      lists.forked(apex); // this is all the evidence that an origin of format 2 gives
+      lists.forked(apex);
     }
     if (lists.isForked(apex) || repairs.doubt(origin, apex) != null) {
       return true;

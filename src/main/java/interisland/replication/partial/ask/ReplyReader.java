@@ -193,9 +193,7 @@ final class ReplyReader {
 
   private void take(Origin origin, Reply reply) {
     long confirmedAt = believed(origin, reply.time());
-    if (reply.extras() != null) {
-      reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
-    }
+    reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
     reply.answeredTwice().forEach(origin::expectTwoAnswers);
     Zones zones = replica.zones().snapshot();
     for (ReplySection section : reply.sections()) {
@@ -205,7 +203,7 @@ final class ReplyReader {
         disown(origin, section, reply.late() > 0);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());
-        if ((zone == null || !zone.whole())) {
+        if (zone == null || !zone.whole()) {
           endRepairIfFresh(origin, section);
           drafts.buildMore(origin, section.apex());
         } else {
@@ -237,13 +235,10 @@ final class ReplyReader {
     }
     if (reply.current()) {
       confirm(origin, confirmedAt);
-      again.toldAll(origin, confirmedAt);
     }
-    if (reply.number() != 0) {
-      origin.applied.replies = reply.number();
-      origin.applied.save();
-    }
-    if (reply.extras() != null && reply.extras().wantsReceipt()) {
+    origin.applied.replies = reply.number();
+    origin.applied.save();
+    if (reply.extras().wantsReceipt()) {
       transport.send(
           origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
     }
@@ -305,7 +300,7 @@ final class ReplyReader {
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
     ReplicaDraft draft = null;
-    if ((known == null || !known.whole())) {
+    if (known == null || !known.whole()) {
       endRepairIfFresh(origin, last);
       draft = drafts.with(origin, last);
       if (recovery.refuses(origin, known, seal) || !isSound(origin, draft, apex, seal)) {
@@ -344,16 +339,12 @@ final class ReplyReader {
     // A replica without an SOA may have been whole until now, and its head says what it showed.
     boolean outrun = askToPass(origin, zone, seal);
     boolean behind = zone.soa() == null && (outrun || seal.isBehind(zone.head()));
-    if (draft == null) {
-      forEachPart(origin, last, part -> holdInFormat1(origin, part));
-    } else {
-      draft.show();
-      if (draft.isFresh()) {
-        again.begin(origin, AskingAgain.Scope.LOST, apex);
-      }
-      drafts.setDigest(apex, draft.digest());
-      end(origin, last);
+    requireNonNull(draft).show();
+    if (draft.isFresh()) {
+      again.begin(origin, AskingAgain.Scope.LOST, apex);
     }
+    drafts.setDigest(apex, draft.digest());
+    end(origin, last);
     if (!behind) {
       editor.advance(apex, seal.soa(), seal.head());
     }
@@ -499,22 +490,6 @@ final class ReplyReader {
       action.accept(ReplySection.read(new ByteReader(staged.take())));
     }
     action.accept(last);
-  }
-
-  private void holdInFormat1(Origin origin, ReplySection section) {
-    Name apex = section.apex();
-    ZoneEditor editor = replica.zones();
-    Zone zone = requireNonNull(editor.snapshot().get(apex));
-    if (section.fresh() && zone.size() > 0) {
-      editor.installPartial(apex, zone.info(), zone.head());
-      zone = requireNonNull(editor.snapshot().get(apex));
-    }
-    for (Item item : section.items()) {
-      HeldName held = new HeldName(apex, item.name());
-      boolean added = item.verdict() != null && zone.verdict(item.name()) == null;
-      editor.hold(apex, item.name(), item.verdict());
-      note(origin, held, item, added);
-    }
   }
 
   private void remove(Origin origin, ReplySection last) {

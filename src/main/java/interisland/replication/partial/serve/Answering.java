@@ -57,7 +57,10 @@ public final class Answering {
       passing.accept(ShownSerial.read(bytes));
       return;
     }
-    NameRequest.StreamMessage message = NameRequest.readMessage(bytes);
+    if (new ByteReader(bytes).u8() != NameRequest.Message.TAG) {
+      return; // of a kind that this version does not know
+    }
+    NameRequest.Message message = NameRequest.Message.read(bytes);
     NameSubscriber subscriber = subscriptions.subscriber(from);
     message.requests().forEach(subscriber.asked::add);
     if (message.time() > subscriber.written.heard) {
@@ -67,8 +70,7 @@ public final class Answering {
   }
 
   public void beginSweep(PartialCommand.BeginSweep command) {
-    Sweep.begin(
-        replica, subscriptions, subscriptions.subscriber(command.island()), command.apex(), true);
+    Sweep.begin(replica, subscriptions, subscriptions.subscriber(command.island()), command.apex());
   }
 
   public void sweepOn(PartialCommand.SweepOn command) {

@@ -24,9 +24,6 @@ final class Marks {
   private final Store store;
   private final StoredQueue shared;
 
-  /** Format 2 has this in place of the zones' own queues. It stands still during a sweep. */
-  private final StoredQueue heldUp;
-
   /** The prefix of the zones' queues, and the key of the apex whose turn was the last. */
   private final byte[] prefix;
 
@@ -35,7 +32,6 @@ final class Marks {
   Marks(Store store, String island) {
     this.store = store;
     shared = new StoredQueue(store, PartialTable.MARKED.key(island).toBytes());
-    heldUp = new StoredQueue(store, PartialTable.HELD_UP_MARKS.key(island).toBytes());
     prefix = PartialTable.ZONE_MARKS.key(island).toBytes();
     for (byte[] key = firstFrom(key(Name.ROOT)); key != null; ) {
       Name apex = Name.fromWire(key, prefix.length);
@@ -58,7 +54,6 @@ final class Marks {
   /** Whether any can be taken while this zone, if there is one, is being swept. */
   boolean hasNext(@Nullable Name swept) {
     return !shared.isEmpty()
-        || (swept == null && !heldUp.isEmpty())
         || byZone.size() > (swept != null && byZone.containsKey(swept) ? 1 : 0);
   }
 
@@ -67,12 +62,11 @@ final class Marks {
     return !byZone.isEmpty();
   }
 
-  /** {@code zonesTurn} says which kind of queue goes first. Null if there is none to take. */
+  /** {@code zonesTurn} says which kind of queue goes shared. Null if there is none to take. */
   byte @Nullable [] take(@Nullable Name swept, boolean zonesTurn) {
-    StoredQueue first = shared.isEmpty() && swept == null ? heldUp : shared;
-    Name apex = zonesTurn || first.isEmpty() ? nextZone(swept) : null;
+    Name apex = zonesTurn || shared.isEmpty() ? nextZone(swept) : null;
     if (apex == null) {
-      return first.isEmpty() ? null : first.take();
+      return shared.isEmpty() ? null : shared.take();
     }
     StoredQueue queue = requireNonNull(byZone.get(apex));
     byte[] entry = queue.take();
@@ -99,7 +93,7 @@ final class Marks {
 
   void clear() {
     shared.clear();
-    heldUp.clear();
+
     if (!byZone.isEmpty()) {
       byZone.clear();
       store.deletePrefix(prefix);

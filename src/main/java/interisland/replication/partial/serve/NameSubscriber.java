@@ -42,8 +42,8 @@ public final class NameSubscriber {
   NameSubscriber(Store store, String island) {
     this.store = store;
     this.island = island;
-    asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN, PartialTable.ASKED);
-    heldUp = new TurnQueue(store, island, PartialTable.HELD_UP, null);
+    asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN);
+    heldUp = new TurnQueue(store, island, PartialTable.HELD_UP);
 
     written = new RequestCounts(store, PartialTable.WRITTEN.key(island).toBytes());
     byte[] swept = store.get(PartialTable.SWEEPS.key(island).toBytes());

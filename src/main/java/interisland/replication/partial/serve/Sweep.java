@@ -59,11 +59,7 @@ final class Sweep {
   }
 
   static void begin(
-      StateContext replica,
-      Subscriptions subscriptions,
-      NameSubscriber subscriber,
-      Name apex,
-      boolean readsDigests) {
+      StateContext replica, Subscriptions subscriptions, NameSubscriber subscriber, Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
     Sweep earlier = subscriber.sweep();
     Served served = subscriber.zones().get(apex);
@@ -75,7 +71,7 @@ final class Sweep {
     if (served == null || !canSeal(subscriptions, zone)) {
       return;
     }
-    boolean afresh = again || (readsDigests && !served.checked);
+    boolean afresh = again || !served.checked;
     subscriber.change(apex, afresh ? Served::startAfresh : _ -> {});
     byte[] start = Watches.within(apex, apex).from();
     Sweep sweep = new Sweep(apex, afresh, replica.position(), replica.time(), start);

@@ -19,17 +19,13 @@ import java.util.function.Predicate;
  * @param sections none has an end
  */
 public record LateReply(long number, long after, long heard, List<ReplySection> sections) {
-  /** Its first byte. Requests share the channel, and start with their format. */
+  /** Its first byte. Requests share the channel. */
   public static final int TAG = 0x82;
 
   public static LateReply read(byte[] message) {
     ByteReader in = new ByteReader(message);
     in.skip(1);
-    return new LateReply(
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        ReplySection.readList(in, () -> ReplySection.read(in)));
+    return new LateReply(in.varint(), in.varint(), in.varint(), ReplySection.readAll(in));
   }
 
   /** What it says of some of its names. */
@@ -52,8 +48,7 @@ public record LateReply(long number, long after, long heard, List<ReplySection> 
 
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(TAG).varint(number).varint(after).varint(heard);
-    out.varint(sections.size());
-    sections.forEach(section -> section.write(out));
+    ReplySection.writeAll(out, sections);
     return out.toBytes();
   }
 }

@@ -4,12 +4,11 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry of a request message. Format 1 has no {@link Kind#RESEND}, and no turn but the last.
+ * One entry of a request message.
  *
  * @param apex for {@link Kind#FORGET}, the zone whose verdict is no longer wanted; else the root
  * @param comparison makes a {@link Kind#RESEND} a question about the zone's history, in format 3
@@ -19,7 +18,6 @@ public record NameRequest(
   /** Goes before a comparison, which goes before its request. */
   private static final int COMPARISON_TAG = 0xff;
 
-  private static final int TIMED_FORMAT = 2;
   private static final int KIND_BITS = 2;
   private static final int KIND_MASK = (1 << KIND_BITS) - 1;
 
@@ -61,26 +59,22 @@ public record NameRequest(
     return new NameRequest(kind, name, apex, turn, comparison);
   }
 
-  /** A request message. Its time is the asker's, and 0 in format 1. */
-  public record StreamMessage(long time, List<NameRequest> requests) {}
+  /** A message of requests. Its time is the asker's. */
+  public record Message(long time, List<NameRequest> requests) {
+    /** Its first byte, which tells it from the other messages on its channels. */
+    public static final int TAG = 1;
 
-  public static ByteWriter startMessage(long time) {
-    ByteWriter message = new ByteWriter().u8(TIMED_FORMAT);
-    return message.varint(time);
-  }
+    public static Message read(byte[] message) {
+      ByteReader in = new ByteReader(message);
+      in.skip(1);
+      return new Message(in.varint(), ReplySection.readList(in, () -> NameRequest.read(in)));
+    }
 
-  public static StreamMessage readMessage(byte[] message) {
-    ByteReader in = new ByteReader(message);
-    int format = in.u8();
-    if (format != 1 && format != TIMED_FORMAT) {
-      throw new MalformedException("a request is in an unknown format");
+    public byte[] toBytes() {
+      ByteWriter out = new ByteWriter().u8(TAG).varint(time).varint(requests.size());
+      requests.forEach(request -> out.raw(request.toBytes()));
+      return out.toBytes();
     }
-    long time = format == 1 ? 0 : in.varint();
-    List<NameRequest> requests = new ArrayList<>();
-    while (in.remaining() > 0) {
-      requests.add(read(in));
-    }
-    return new StreamMessage(time, requests);
   }
 
   @SuppressWarnings("EnumOrdinal") // the order is the format

@@ -4,90 +4,83 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Keyspace;
 
-/** The tables of this package's keyspace. Their order is part of the disk format. */
+/** The tables of this package's keyspace. The codes are part of the disk format. */
 public enum PartialTable {
   /** Asking: origin, to nothing. The origins ever asked. */
-  ORIGINS,
+  ORIGINS(0),
   /** Asking: origin and name, to an {@link Origin.Wanted}. */
-  OUTSTANDING,
-  /** Asking: a queue, for each origin, of unsent requests whose turn is the last. */
-  UNSENT,
+  OUTSTANDING(1),
   /** Asking: how many names were ever requested. */
-  SENT_COUNT,
+  SENT_COUNT(3),
   /** Asking: apex and name, to the time of its last known use and its origin. */
-  HELD,
+  HELD(4),
   /** Asking: a queue, for each origin and apex, of sections that await their seal. */
-  STAGED,
+  STAGED(5),
   /**
    * Asking: a queue, for each origin, of replies that await their turn or their epoch's adoption.
    */
-  PARKED,
-  /** Asking: a queue, for each origin, of replies that are ahead of a whole replica. */
-  EARLY,
+  PARKED(6),
   /** Asking: origin and apex, to nothing. Zones sealed since the origin was last current. */
-  AHEAD,
+  AHEAD(8),
   /** Origin: island, to nothing. The islands that ever asked. */
-  SUBSCRIBERS,
+  SUBSCRIBERS(9),
   /** Origin: island and apex, to a {@link Served}. */
-  SERVED,
+  SERVED(10),
   /** Origin: see {@link Watches}. */
-  WATCHES,
+  WATCHES(11),
   /** Origin: the end of a range of watches that is still to be marked, to its start. */
-  UNMARKED,
-  /** Origin: a queue, for each island, of requests whose turn is the last. */
-  ASKED,
+  UNMARKED(12),
   /** Origin: a queue of marked subscriptions for each island. */
-  MARKED,
+  MARKED(14),
   /** Asking: see {@link NameCount}. */
-  NAME_COUNT,
+  NAME_COUNT(15),
   /** Asking: a queue of unsent requests for each origin and level. */
-  UNSENT_BY_TURN,
+  UNSENT_BY_TURN(16),
   /** Asking: origin, to its {@link RequestBacklog}. */
-  BACKLOG,
+  BACKLOG(17),
   /** Asking: a queue, for each origin, of ranges of names for {@link AskingAgain}. */
-  TO_ASK_AGAIN,
+  TO_ASK_AGAIN(18),
   /**
    * Asking: a queue, for each origin, of ends whose staged sections are shown but not yet noted.
    */
-  ENDED,
+  ENDED(19),
   /** Asking: apex, to the digest of its held names. */
-  DIGESTS,
+  DIGESTS(20),
   /** Asking: origin and apex; see {@link Repairs}. */
-  REPAIRS,
+  REPAIRS(21),
   /** Origin: a queue of requests for each island and level. */
-  ASKED_BY_TURN,
+  ASKED_BY_TURN(22),
   /** Origin: island, to its {@link Sweep}. */
-  SWEEPS,
+  SWEEPS(23),
   /** Origin: a queue, for each island and level, of requests that wait for a sweep's end. */
-  HELD_UP,
-  /** Origin: a queue, for each island, of marked subscriptions that go after the others. */
-  HELD_UP_MARKS,
+  HELD_UP(24),
   /** Origin: island, to the key from which its old watches are still to be removed. */
-  LEAVING,
+  LEAVING(26),
   /** Origin: island, to the {@link RequestCounts} written. */
-  WRITTEN,
+  WRITTEN(27),
   /** Asking: origin, to the {@link RequestCounts} applied. */
-  APPLIED,
+  APPLIED(28),
   /** Asking: a queue, for each origin, of {@link LateReply late replies} that await their turn. */
-  LATE,
-  /** Asking: origin, to when it first replied after the upgrade, or 0, until losses are sought. */
-  UPGRADED,
+  LATE(29),
   /** Origin: a queue of marked subscriptions for each island and zone; see {@link Marks}. */
-  ZONE_MARKS,
-  /** Asking: from format 4, {@link #EARLY} with a queue for each origin and apex. */
-  EARLY_BY_ZONE,
+  ZONE_MARKS(31),
+  /** Asking: a queue, for each origin and apex, of replies that are ahead of a whole replica. */
+  EARLY_BY_ZONE(32),
   /** Asking: a queue, for each origin and apex, of late verdicts that await that zone's seal. */
-  LATE_BY_ZONE,
+  LATE_BY_ZONE(33),
   /** Asking: origin and apex, to the epoch and sequence of the last seal of a whole replica. */
-  LAST_SEALS,
-  /** Asking: origin, to nothing. Its outstanding names are asked for again once it has format 4. */
-  UNANSWERED,
+  LAST_SEALS(34),
   /** Asking: origin and apex, to nothing. Zones whose replies have yet to reach a feed's head. */
-  OVERTAKEN;
+  OVERTAKEN(36);
 
-  @SuppressWarnings("EnumOrdinal") // the order is the format
+  private final int code;
+
+  PartialTable(int code) {
+    this.code = code;
+  }
+
   public ByteWriter key() {
-    return Keyspace.PARTIAL.key(ordinal());
+    return Keyspace.PARTIAL.key(code);
   }
 
   public ByteWriter key(String island) {

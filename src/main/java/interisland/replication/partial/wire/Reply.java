@@ -2,7 +2,6 @@ package interisland.replication.partial.wire;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.Comparison.Finding;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A message on the REPLY channel.
@@ -19,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param time when the origin wrote it
  * @param current whether the origin had nothing more to tell about any subscribed name
  * @param homeless requested names that the origin cannot serve
- * @param number counts the replies to this island; 0 in format 1
+ * @param number counts the replies to this island
  * @param late how many {@link LateReply late replies} the digests in its seals include
- * @param extras null before format 3
  */
 public record Reply(
     long epoch,
@@ -31,12 +28,12 @@ public record Reply(
     List<Name> homeless,
     long number,
     long late,
-    @Nullable Extras extras) {
+    Extras extras) {
   private static final int WANTS_RECEIPT = 1;
   private static final int HAS_FINDINGS = 2;
 
   /**
-   * What format 3 adds.
+   * What ties a reply to the one before it, and to the asker's questions.
    *
    * @param previous the {@link #hash} of the reply before it, or 0. It differs from that of the
    *     last one received if the origin has forgotten what it wrote
@@ -67,24 +64,20 @@ public record Reply(
   /** A reply that gets its numbers when it is sent. */
   public Reply(
       long epoch, long time, boolean current, List<ReplySection> sections, List<Name> homeless) {
-    this(epoch, time, current, sections, homeless, 0, 0, null);
+    this(epoch, time, current, sections, homeless, 0, 0, new Extras(0, false, List.of()));
   }
 
   public static Reply read(byte[] message) {
     ByteReader in = new ByteReader(message);
-    int format = in.u8();
-    if (format < 1 || format > 3) {
-      throw new MalformedException("a reply is in an unknown format");
-    }
     return new Reply(
         in.varint(),
         in.varint(),
         in.u8() != 0,
-        ReplySection.readList(in, () -> ReplySection.read(in)),
+        ReplySection.readAll(in),
         ReplySection.readList(in, () -> Name.fromWire(in.sized())),
-        format == 1 ? 0 : in.varint(),
-        format == 1 ? 0 : in.varint(),
-        format < 3 ? null : Extras.read(in));
+        in.varint(),
+        in.varint(),
+        Extras.read(in));
   }
 
   /** It has 32 bits, and is never 0. */
@@ -107,35 +100,18 @@ public record Reply(
     return twice;
   }
 
-  boolean suitsFormat1() {
-    return sections.stream()
-        .flatMap(section -> section.items().stream())
-        .allMatch(item -> ReplySection.suitsFormat1(item.verdict()));
-  }
-
   public static long epochOf(byte[] message) {
-    ByteReader in = new ByteReader(message);
-    in.skip(1);
-    return in.varint();
+    return new ByteReader(message).varint();
   }
 
   public byte[] toBytes() {
-    ByteWriter out =
-        new ByteWriter()
-            .u8(number == 0 ? 1 : extras == null ? 2 : 3)
-            .varint(epoch)
-            .varint(time)
-            .u8(current ? 1 : 0);
-    out.varint(sections.size());
-    sections.forEach(section -> section.write(out));
+    ByteWriter out = new ByteWriter().varint(epoch).varint(time).u8(current ? 1 : 0);
+
+    ReplySection.writeAll(out, sections);
     out.varint(homeless.size());
     homeless.forEach(name -> out.sized(name.wire()));
-    if (number != 0) {
-      out.varint(number).varint(late);
-    }
-    if (extras != null) {
-      extras.write(out);
-    }
+    out.varint(number).varint(late);
+    extras.write(out);
     return out.toBytes();
   }
 }

@@ -15,9 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.xbill.DNS.DClass;
 import org.xbill.DNS.Type;
 
 /**
@@ -54,8 +52,8 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
    *
    * @param confirmedAt as in the origin's own {@link ZoneInfo}
    * @param last no name is subscribed any more, so the origin stops telling of this zone
-   * @param digest of the names that the replica must now hold; null in format 1
-   * @param check the {@link #check} of this version; 0 before format 3
+   * @param digest of the names that the replica must now hold, or null if that is not known
+   * @param check the {@link #check} of this version
    */
   public record Seal(
       Rr soa,
@@ -67,7 +65,7 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
       @Nullable Long digest,
       long check)
       implements End {
-    /** The seal of an own zone as it is, for an island that reads this format. */
+    /** The seal of an own zone as it is. */
     public static Seal of(Zone zone, long confirmedAt, boolean last) {
       Head head = zone.head();
       return new Seal(
@@ -153,6 +151,16 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
     return out.toBytes();
   }
 
+  /** Each section has its length, so that a reader passes over what it does not know of one. */
+  static void writeAll(ByteWriter out, List<ReplySection> sections) {
+    out.varint(sections.size());
+    sections.forEach(section -> out.sized(section.toBytes()));
+  }
+
+  static List<ReplySection> readAll(ByteReader in) {
+    return readList(in, () -> read(new ByteReader(in.sized())));
+  }
+
   public static Head head(long epoch, long sequence) {
     return new Head(epoch, sequence, new byte[0], new byte[0]);
   }
@@ -180,19 +188,6 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
 
   public static long digest(Name apex, Name name, @Nullable Verdict verdict) {
     return verdict == null ? 0 : digest(Sha256.of(encode(apex, name, verdict)));
-  }
-
-  /** Whether format 1's reader takes the verdict. It discards a whole reply for one record. */
-  static boolean suitsFormat1(@Nullable Verdict verdict) {
-    if (verdict == null) {
-      return true;
-    }
-    return Stream.concat(verdict.records().stream(), verdict.glue().stream())
-        .allMatch(
-            record ->
-                org.xbill.DNS.Record.newRecord(
-                        record.owner().toDnsjava(), record.type(), DClass.IN, 0, record.data())
-                    != null);
   }
 
   @SuppressWarnings("EnumOrdinal") // the order of the kinds is the format

@@ -5,8 +5,8 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.store.Store;
 
 /**
- * How far an origin's two streams of replies to one island have been written, or applied. Format 1
- * has no numbers, and stores nothing. The state loop owns it.
+ * How far an origin's two streams of replies to one island have been written, or applied. * The
+ * state loop owns it.
  */
 public final class RequestCounts {
   private final Store store;
@@ -22,7 +22,7 @@ public final class RequestCounts {
 
   public long awaitedSince;
 
-  /** The {@link Reply#hash} of the last reply in format 3 that was written or received, or 0. */
+  /** The {@link Reply#hash} of the last reply that was written or received, or 0. */
   public long previous;
 
   public RequestCounts(Store store, byte[] key) {
@@ -34,11 +34,9 @@ public final class RequestCounts {
       replies = in.varint();
       late = in.varint();
       heard = in.varint();
-      if (in.remaining() > 0) {
-        awaited = in.varint();
-        awaitedSince = in.varint();
-        previous = in.u64();
-      }
+      awaited = in.varint();
+      awaitedSince = in.varint();
+      previous = in.u64();
     }
   }
 
@@ -51,9 +49,7 @@ public final class RequestCounts {
 
   public void save() {
     ByteWriter out = new ByteWriter().varint(replies).varint(late).varint(heard);
-    if (previous != 0) {
-      out.varint(awaited).varint(awaitedSince).u64(previous);
-    }
+    out.varint(awaited).varint(awaitedSince).u64(previous);
     store.put(key, out.toBytes());
   }
 

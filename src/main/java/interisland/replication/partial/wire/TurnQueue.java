@@ -1,24 +1,18 @@
 package interisland.replication.partial.wire;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Store;
 import interisland.base.store.StoredQueue;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
 public final class TurnQueue {
   private final StoredQueue[] levels = new StoredQueue[Turn.LEVELS];
 
-  /** The last level has a table of its own, which is all that format 1 uses. */
-  public TurnQueue(Store store, String island, PartialTable table, @Nullable PartialTable last) {
+  public TurnQueue(Store store, String island, PartialTable table) {
     for (int level = 0; level < levels.length; level++) {
-      boolean apart = last != null && level == Turn.LAST.level();
-      var prefix = apart ? requireNonNull(last).key(island) : table.key(island).u8(level);
-      levels[level] = new StoredQueue(store, prefix.toBytes());
+      levels[level] = new StoredQueue(store, table.key(island).u8(level).toBytes());
     }
   }
 
@@ -39,7 +33,7 @@ public final class TurnQueue {
     return nextLevel() == levels.length;
   }
 
-  /** Whether the next request belongs to this lane. Format 1 has one lane, which is not bulk. */
+  /** Whether the next request belongs to this lane. */
   public boolean hasNext(boolean bulk) {
     int level = nextLevel();
     return level < levels.length && bulk == (level >= Turn.BULK);
