@@ -169,8 +169,7 @@ class ArchitectureTest {
         .that()
         .areDeclaredInClassesThat()
         .resideInAnyPackage(packages("cluster.state dtn.stream replication.."))
-        .and()
-        .arePublic()
+        .and().areDeclaredInClassesThat().areNotRecords()
         .should()
         .haveNameMatching("(?i).*format.*")
         .check(PRODUCT);

@@ -35,8 +35,8 @@ final class Requests {
   private record Answered(
       String asker, long askerEpoch, String origin, long originEpoch, Name name) {}
 
-  private static final byte[] STREAM_FRAME_CONTEXT = {0x70, 1};
-  private static final int SOURCE_FRAME = 0x10;
+  private static final byte[] STREAM_FRAME_CONTEXT = {0x70, 2};
+  private static final int SOURCE_FRAME = 0x20;
   private static final int BULK = 1;
   private static final int REQUEST = 2;
   private static final int REPLY = 3;

@@ -41,7 +41,7 @@ final class Handover {
     return state.open
         && state.beating
         && state.question == null
-        && ((!toClose(feed).isEmpty())
+        && (!toClose(feed).isEmpty()
             || feed.subscribers.values().stream().anyMatch(each -> isReady(feed, each)));
   }
 

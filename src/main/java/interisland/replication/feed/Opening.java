@@ -68,6 +68,9 @@ final class Opening {
                 id, zone.head().sequence(), Control.Position.check(id, zone.head()), mode(id)));
       }
     }
+    unwanted.stream()
+        .filter(id -> !feed.isStopped(id))
+        .forEach(id -> positions.add(new Control.Position(id, Catalog.MAX_NUMBER, 0, Control.Mode.PAUSE)));
     return positions;
   }
 

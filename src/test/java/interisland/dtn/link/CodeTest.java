@@ -92,7 +92,7 @@ class CodeTest {
     for (int i = 0; i < 200; i++) {
       byte[] bytes = new byte[random.nextInt(1, 24)];
       random.nextBytes(bytes);
-      bytes[0] = (byte) (0x10 + random.nextInt(8));
+      bytes[0] = (byte) (Frame.HEAD + random.nextInt(9));
       try {
         Frame frame = Frame.read(bytes);
         assertThat(Frame.read(frame.toBytes()).toBytes()).isEqualTo(frame.toBytes());

@@ -86,7 +86,7 @@ class CircularTest {
       for (byte[] datagram : space.recorded) {
         Bundle bundle = Bundle.decode(datagram);
         ByteReader frame = new ByteReader(bundle.payload());
-        if (bundle.source().node() == 1 && frame.u8() == 0x10) {
+        if (bundle.source().node() == 1 && frame.u8() == 0x20) {
           frame.u32();
           frame.varint();
           frame.varint();

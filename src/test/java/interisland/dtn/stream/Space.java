@@ -31,7 +31,7 @@ final class Space {
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
 
-  private static final byte SOURCE_FRAME = 0x10;
+  private static final byte SOURCE_FRAME = 0x20;
 
   /** One direction, and what was offered to it. */
   static final class Direction {

@@ -296,7 +296,7 @@ class PartialsTest {
   void aSectionWithNoRecordsOfAZoneThatHasMovedRaisesNoAlarm() {
     var dropped = new ReplySection.Item(Name.of("www.earth"), null, false);
     var section = new ReplySection(Name.of("earth."), true, List.of(dropped), null);
-    byte[] message = new Reply(1, 0, false, List.of(section), List.of(), 1, 0, null).toBytes();
+    byte[] message = new Reply(1, 0, false, List.of(section), List.of()).toBytes();
     mars.transport.receive(
         new MemoryTransport.StreamMessage("luna", "mars", Transport.Channel.REPLY, message));
     assertThat(mars.records("www.earth")).containsExactly(WWW);

@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.dns.Rr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
@@ -90,6 +91,39 @@ class RecoveryTest {
     rollBackTo(2, 3, 4);
     assertThat(mars.forked).isEmpty();
     assertShows(4);
+  }
+
+  /** As at a conversion. That the origin cannot compare the serial is then no sign of a fork. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesThatAreAskedForAgainAgeUntilTheyAreConfirmed(boolean historyIsGone) {
+    world.network.lost = _ -> true;
+    earth.edit("earth.", "-" + wildcard(3), "+" + wildcard(4));
+    String ticket = mars.ask("other.earth");
+    world.settle();
+    if (historyIsGone) {
+      for (int i = 0; i < 200; i++) {
+        Rr blob = new Rr(Name.of(i + ".blobs.earth"), 999, 60, new byte[60_000]);
+        earth.edit("earth.", List.of(), List.of(blob));
+      }
+      earth.replica.entry(() -> earth.ledger.release(APEX, earth.zone("earth.").head().sequence()));
+      assertThat(earth.ledger.oldestSequence(APEX)).isGreaterThan(2);
+    }
+    earth.replica.entry(earth.partials::restored);
+    world.network.lost = _ -> false;
+    world.link(false);
+    mars.replica.entry(mars.partials::askAgain);
+    world.scheduler.runFor(200_000);
+    assertShows(3);
+    assertThat(mars.lookUp("www.earth").zones().getFirst().ageMs()).isGreaterThan(190_000);
+
+    world.link(true);
+    world.scheduler.runFor(10_000);
+    assertShows(4);
+    assertThat(mars.lookUp("www.earth").zones().getFirst().ageMs()).isLessThan(20_000);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.forked).isEmpty();
+    assertThat(mars.replica.state.alarms().active()).isEmpty();
   }
 
   /** The streams take the origin's new replies for repeats of those that it has forgotten. */

@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import interisland.replication.partial.wire.Reply;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
 import interisland.base.health.Health;
@@ -125,10 +126,9 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
         .join();
   }
 
-  /** Takes a reply from Earth, in format 1, that has no sections and refuses this name. */
+  /** Takes a reply from Earth that has no sections and refuses this name. */
   void refuse(String name) {
-    ByteWriter reply = new ByteWriter().u8(1).varint(1).varint(new SystemClock().now()).u8(0);
-    byte[] message = reply.varint(0).varint(1).sized(Name.of(name).wire()).toBytes();
+    byte[] message = new Reply(1, new SystemClock().now(), false, List.of(), List.of(Name.of(name))).toBytes();
     entry(
             () -> {
               Objects.requireNonNull(readers.get(Channel.REPLY)).read("earth", message);
