@@ -97,6 +97,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [long-plans](long-plans.md) | reading a plan of 100,000 contacts |
 | [party-keys](party-keys.md) | keys between parties, with no handshake |
 | [directory](directory.md) | spreading parties, plans and keys |
+| [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
 ## The process
@@ -419,8 +420,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
 | `merged-into-a-catch-all` | partly fixed | [notes](bugs/merged-into-a-catch-all.md) |
 | `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
-| `hidden-fork-behind-older-hub` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
-| `hidden-moved-to-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
+| `hidden-fork-behind-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_forked_zone_stays_served.md) |
+| `hidden-moved-to-older-island` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `replace-on-an-even-island` | fixed | [notes](bugs/replace_by_latest_member_only_removes.md) |
 | `overruled_skip_empties_later_salvage` | fixed | [notes](bugs/overruled_skip_empties_later_salvage.md) |
 | `replace_on_grown_island_only_removes` | fixed | [notes](bugs/replace_on_grown_island_only_removes.md) |
@@ -433,7 +434,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `hidden-moved-without-export` | fixed | [notes](bugs/hidden-moved-without-export.md) |
 | `secondary-after-a-chosen-serial` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `zone-number-given-out-twice` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
-| `full-relay-of-0.3` | open | [notes](bugs/ways-that-are-not-left.md) |
+| `full-relay-of-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/ways-that-are-not-left.md) |
 | `replies-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
@@ -522,11 +523,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
-| `witness-behind-a-hub` | fixed, but for witnesses at 0.3 | [notes](bugs/witness-behind-a-hub.md) |
+| `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hubs-copy-over-a-fork` | open; a fix failed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
-| `return-to-an-older-hub` | open | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
+| `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
 | `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
@@ -552,20 +553,20 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `first_miss_at_restored_island_bars_one_way_link` | fixed | [notes](bugs/first_miss_at_restored_island_bars_one_way_link.md) |
 | `capped_leap_at_primary_remove_repeats_serials` | fixed | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
 | `primary_removed_and_added_is_never_followed` | open; a fix was undone | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
-| `forgotten_zone_is_dropped_behind_old_hub` | open; a fix failed | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
-| `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `forgotten_zone_is_dropped_behind_old_hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
+| `older-witness-behind-a-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/witness-behind-a-hub.md) |
 | `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |
 | `formed-with-a-vacant-suffix` | open | [notes](bugs/hidden-moved-unheard.md) |
 | `salvage-ignores-manifest-copy` | open | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
-| `hidden-moved-from-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
+| `hidden-moved-from-older-island` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `restored-before-an-untold-move` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
-| `corrected-clock-of-older-origin` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `corrected-clock-of-older-origin` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `refusal-of-a-grown-name-lapses` | open | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | `old_backup_is_not_compared_whole` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
 | `ended-plan-over-one-way-links` | open | [notes](bugs/ended-plan-and-no-traffic.md) |
-| `wiped-relay-of-0.3` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `wiped-relay-of-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `wiped-relay-behind-an-agent` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
-| `replay-after-a-restore-by-0.3` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
+| `replay-after-a-restore-by-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `slow-clocks-set-right` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `order-about-every-zone` | open | [notes](bugs/k73-first-copy-in-one-step.md) |
 | `rewind-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |

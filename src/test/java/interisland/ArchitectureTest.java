@@ -169,7 +169,9 @@ class ArchitectureTest {
         .that()
         .areDeclaredInClassesThat()
         .resideInAnyPackage(packages("cluster.state dtn.stream replication.."))
-        .and().areDeclaredInClassesThat().areNotRecords()
+        .and()
+        .areDeclaredInClassesThat()
+        .areNotRecords()
         .should()
         .haveNameMatching("(?i).*format.*")
         .check(PRODUCT);

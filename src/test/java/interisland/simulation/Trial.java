@@ -72,6 +72,9 @@ final class Trial {
       its.holders.namesMayGo = () -> requests.namesMayGo;
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
+      if (seed % 4 == 1) {
+        Reloading.begin(site);
+      }
     }
     // The stories have a generator of their own, so a seed that draws none is not changed by them.
     sideZones = new SideZones(this, new SplittableRandom(seed).split());

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
@@ -70,7 +71,9 @@ final class Opening {
     }
     unwanted.stream()
         .filter(id -> !feed.isStopped(id))
-        .forEach(id -> positions.add(new Control.Position(id, Catalog.MAX_NUMBER, 0, Control.Mode.PAUSE)));
+        .forEach(
+            id ->
+                positions.add(new Control.Position(id, Catalog.MAX_NUMBER, 0, Control.Mode.PAUSE)));
     return positions;
   }
 

@@ -7,17 +7,9 @@ import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.base.health.Alarms;
-import interisland.base.store.MemoryStore;
-import interisland.dtn.link.Arrival;
-import interisland.dtn.link.Custody;
-import interisland.dtn.link.Link;
-import interisland.dtn.link.Progress;
-import interisland.dtn.link.Topology;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,63 +47,6 @@ class KnownBugsTest {
       longest = Math.max(longest, space.elapsed() - began);
     }
     return longest;
-  }
-
-  /** Like one of 0.3, this relay turns packets away and still answers probes. */
-  @Test
-  @KnownBug("full-relay-of-0.3")
-  void aFullRelayThatStillAnswersIsGoneRound() {
-    Space space = new Space(1, 1).islands("a", "b").relays("near", "far");
-    space.link("a", "near", ALWAYS, RATE, LIGHT_MS, Noise.NONE);
-    space.link("near", "b", ALWAYS, RATE, 10, Noise.NONE);
-    space.link("a", "far", ALWAYS, RATE, LIGHT_MS + SECOND, Noise.NONE);
-    space.link("far", "b", ALWAYS, RATE, 10, Noise.NONE).publish();
-    Island a = new Island(space, "a");
-    Island b = new Island(space, "b");
-    var _ = new Orbiter(space, "far");
-    refuseAll(space, "near");
-    a.write("b", Channel.DELTA, 1, 10_000);
-    space.run(10 * MINUTE);
-    assertThat(b.read("a", Channel.DELTA)).isOne();
-
-    a.write("b", Channel.DELTA, 1, 10_000);
-    space.run(2 * LIGHT_MS);
-
-    assertThat(b.read("a", Channel.DELTA)).as("full-relay-of-0.3").isEqualTo(2);
-  }
-
-  private static void refuseAll(Space space, String relay) {
-    Link.Keeper keeper =
-        new Link.Keeper() {
-          @Override
-          public boolean arrived(Arrival arrival) {
-            return false;
-          }
-
-          @Override
-          public boolean isFull() {
-            return false;
-          }
-
-          @Override
-          public void progressed(Progress progress) {}
-
-          @Override
-          public CompletableFuture<?> caughtUp() {
-            return CompletableFuture.completedFuture(null);
-          }
-        };
-    var host = space.scheduler.newHost();
-    Custody custody = new Custody(new MemoryStore(), Custody.MAX_PACKETS);
-    Link link =
-        new Link(
-            new Topology(space.federation, space.routes, space.keyring(relay)),
-            custody,
-            keeper,
-            new Link.Surroundings(
-                host, space.clock, space.random.split(), new Alarms(), space.wire(relay)));
-    link.lead(custody.snapshot());
-    space.listen(relay, datagram -> host.execute(() -> link.receive(datagram)), () -> {});
   }
 
   @Test

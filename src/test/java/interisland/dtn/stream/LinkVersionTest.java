@@ -62,7 +62,8 @@ class LinkVersionTest {
     assertThat(b.read("a", Channel.REQUEST)).isZero();
     assertThat(b.alarms.active())
         .singleElement()
-        .satisfies(alarm -> assertThat(alarm.kind() + " " + alarm.subject()).isEqualTo("link-version a"))
+        .satisfies(
+            alarm -> assertThat(alarm.kind() + " " + alarm.subject()).isEqualTo("link-version a"))
         .extracting(Alarm::cause)
         .asString()
         .endsWith("`interisland upgrade` " + where);

@@ -12,8 +12,8 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.replication.feed.wire.FeedMessage;
-import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Listing;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -29,7 +29,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import tools.jackson.databind.JsonNode;
 
-/** No message of the old links survives a conversion, and nothing that one would have brought is lost. */
+/**
+ * No message of the old links survives a conversion, and nothing that one would have brought is
+ * lost.
+ */
 class LinkStepsTest {
   private static final String ISLANDS = "interisland.node.convert.RichSample#ISLANDS";
   private static final int CORRESPONDENTS = 3;
@@ -56,7 +59,8 @@ class LinkStepsTest {
       for (Page.Row row : correspondents) {
         JsonNode before = Format4.tree(row.value());
         JsonNode after = now(made, row);
-        for (String kept : List.of("ourEpoch", "theirEpoch", "outgoingRenewed", "incomingRenewed")) {
+        for (String kept :
+            List.of("ourEpoch", "theirEpoch", "outgoingRenewed", "incomingRenewed")) {
           assertThat(after.required(kept)).isEqualTo(before.required(kept));
         }
         assertThat(after.path("channels"))
@@ -100,7 +104,7 @@ class LinkStepsTest {
       assertThat(after.info().confirmedAt())
           .isEqualTo(made.old().zones().confirmedAt(ZoneInfo.replySource("earth")));
       assertThat(after.info().withheld()).isFalse();
-      
+
       assertThat(rows(made.store(), PartialTable.OUTSTANDING.key()))
           .isNotEmpty()
           .hasSameSizeAs(rows(made.old().store(), PartialTable.OUTSTANDING.key()));
@@ -116,19 +120,30 @@ class LinkStepsTest {
   private static Store withLongList(String pass) {
     byte[] table =
         new ByteWriter()
-            .varint(1).varint(14).varint(20).varint(0).u8(1)
-            .sized(Name.of("new.earth").wire()).varint(1).varint(900).u8(1)
-            .varint(1).varint(7)
+            .varint(1)
+            .varint(14)
+            .varint(20)
+            .varint(0)
+            .u8(1)
+            .sized(Name.of("new.earth").wire())
+            .varint(1)
+            .varint(900)
+            .u8(1)
+            .varint(1)
+            .varint(7)
             .varint(8)
             .toBytes();
-    ByteWriter list = new ByteWriter().u8(0).u8(0).varint(1).varint(2).varint(3).sized(new byte[64]);
+    ByteWriter list =
+        new ByteWriter().u8(0).u8(0).varint(1).varint(2).varint(3).sized(new byte[64]);
     Store store = new MemoryStore();
     store.put(FeedTable.LONG_LISTS.key("earth").toBytes(), list.varint(0).sized(table).toBytes());
     store.put(
-        FeedTable.FEEDS.key("earth").toBytes(), Cbor.encode(Map.of("intake", Map.of("pass", pass))));
+        FeedTable.FEEDS.key("earth").toBytes(),
+        Cbor.encode(Map.of("intake", Map.of("pass", pass))));
     ZoneTables zones = new ZoneTables();
     new SessionsStep()
-        .rewrite(new Format4("mars", 1, 1, 1, store, zones.snapshot()), new Conversion(store, zones));
+        .rewrite(
+            new Format4("mars", 1, 1, 1, store, zones.snapshot()), new Conversion(store, zones));
     return store;
   }
 

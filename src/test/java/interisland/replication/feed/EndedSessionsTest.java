@@ -3,9 +3,9 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dtn.stream.Transport.Channel;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.wire.Control;
-import interisland.dtn.stream.Transport.Channel;
 import interisland.zone.Head;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
@@ -35,7 +35,8 @@ class EndedSessionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"earth hub ceres", "ceres hub earth", "hub ceres earth", "earth ceres hub"})
+  @ValueSource(
+      strings = {"earth hub ceres", "ceres hub earth", "hub ceres earth", "earth ceres hub"})
   void aFeedGoesOnFromTheSerialThatIsHeld(String order) {
     sea.awaitEqual("earth", earth, hub, ceres);
     sea.run(10_000);

@@ -1,9 +1,9 @@
 package interisland.replication.partial;
 
-import interisland.dns.Rr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Reply;

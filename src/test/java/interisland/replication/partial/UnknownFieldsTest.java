@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 class UnknownFieldsTest {
   private static final Name WWW = Name.of("www.earth");
   private static final ReplySection SECTION =
-      new ReplySection(Name.of("earth"), true, List.of(new ReplySection.Item(WWW, null, true)), null);
+      new ReplySection(
+          Name.of("earth"), true, List.of(new ReplySection.Item(WWW, null, true)), null);
 
   private static byte[] extended(byte[] known) {
     byte[] longer = Arrays.copyOf(known, known.length + 9);

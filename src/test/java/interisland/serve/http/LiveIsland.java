@@ -1,7 +1,5 @@
 package interisland.serve.http;
 
-import interisland.replication.partial.wire.Reply;
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
@@ -24,6 +22,7 @@ import interisland.dtn.stream.Transport;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.partial.Partials;
+import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.ticket.Island;
 import interisland.ticket.TicketIssuer;
@@ -128,7 +127,8 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
 
   /** Takes a reply from Earth that has no sections and refuses this name. */
   void refuse(String name) {
-    byte[] message = new Reply(1, new SystemClock().now(), false, List.of(), List.of(Name.of(name))).toBytes();
+    byte[] message =
+        new Reply(1, new SystemClock().now(), false, List.of(), List.of(Name.of(name))).toBytes();
     entry(
             () -> {
               Objects.requireNonNull(readers.get(Channel.REPLY)).read("earth", message);

@@ -284,8 +284,11 @@ public record Control(String origin, long session, Body body, Evidence evidence)
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
-      case AWAIT -> new Await(in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK, in.varint());
- case CLOSE -> new Close(in.u8() == 1);
+      case AWAIT ->
+          new Await(
+              in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
+              in.varint());
+      case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
       case NOTE -> new Note(in.varint(), in.varint(), in.sized());
