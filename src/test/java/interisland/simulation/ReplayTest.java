@@ -19,6 +19,7 @@ import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,13 +54,13 @@ class ReplayTest {
   }
 
   @Test
-  void aRestoredOriginStillWaitsToHearWhatItHid() {
+  void aRestoredOriginStillWaitsForResume() {
     Path backup = backUp();
     var hide = new FeedCommand.Hide(List.of(new ZonePattern(MEDICAL)));
     world.await(gateway("earth").island().state().propose(hide));
     world.run(20_000);
     cutOffMars();
-    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
+    world.site("earth").restoreClosed(backup, world.site("earth").machines(), 1000, Map.of());
     replay();
 
     world.await(gateway("luna").island().state().propose(new FeedCommand.Subscribe(ALL)));
@@ -67,8 +68,10 @@ class ReplayTest {
     assertThat(gateway("luna").fence().latest().zones().get(MEDICAL)).isNull();
     assertThat(first(world, "earth").alarms().active())
         .extracting(Alarms.Alarm::kind)
-        .contains("hiding-unknown");
+        .contains("awaits-resume");
 
+    world.await(gateway("earth").island().state().propose(hide));
+    world.site("earth").resume();
     world.space.cutOff("mars", false);
     world.run(120_000);
     assertThat(gateway("luna").fence().latest().zones().get(Name.of("earth."))).isNotNull();
