@@ -10,6 +10,9 @@ final class Steps {
           new LogStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //
+          new StreamsStep(), //
+          new SessionsStep(), //
+          new RequestsStep(), //
           new HidingStep(), //
           new RelayStep());
 
