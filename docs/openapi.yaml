@@ -415,7 +415,7 @@ paths:
   /v1/admin/resume:
     get:
       summary: What a restored island would serve, publish and follow again
-      x-access: admin
+      x-access: island-admin
       security: [{token: []}]
       responses:
         "200":
@@ -433,7 +433,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Serve and publish a restored island's own zones again
-      x-access: admin
+      x-access: island-admin
       security: [{token: []}]
       parameters:
         - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits. Give either this or `suffixes`."}

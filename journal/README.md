@@ -32,6 +32,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [following-primaries](following-primaries.md) | copying zones from an ordinary server |
 | [history-budget](history-budget.md) | one budget for the history that nobody waits for |
 | [older-serials](older-serials.md) | keeping serials rising when a history ends |
+| [serial-ceilings](serial-ceilings.md) | a bound on serials that every backup knows |
+| [load-bases](load-bases.md) | how a file shows which updates it has seen |
 
 ## The cluster
 
@@ -500,7 +502,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
-| `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
+| `secondaries-share-an-address-past-the-leap` | fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `restored-partial-of-a-moved-zone` | fixed | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `two-moves-heard-as-one` | partly fixed | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
 | `returning_gateway_counts_outage_twice` | fixed | [notes](bugs/returning_gateway_counts_outage_twice.md) |
@@ -519,7 +521,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondary_mixes_after_rewind_of_followed_zone` | fixed | [notes](bugs/secondary_mixes_after_rewind_of_followed_zone.md) |
 | `withheld-alarm-for-no-name` | fixed | [notes](bugs/withheld-alarm-for-no-name.md) |
 | `corrected_slow_clock_keeps_alarm` | partly fixed | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
-| `restore_before_primary_remove_lowers_serial` | partly fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
+| `restore_before_primary_remove_lowers_serial` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
@@ -570,9 +572,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `replay-after-a-restore-by-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `slow-clocks-set-right` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `order-about-every-zone` | open | [notes](bugs/k73-first-copy-in-one-step.md) |
-| `rewind-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
-| `older-leader-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
-| `signed-zone-does-not-leap` | open | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
+| `rewind-skips-the-comparison` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `older-leader-skips-the-comparison` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `signed-zone-does-not-leap` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `confirm_below_new_delegation_is_denied` | fixed | [notes](bugs/confirm-from-another-zone.md) |
 | `confirm_in_merged_zone_is_denied` | fixed | [notes](bugs/confirm-from-another-zone.md) |
 | `load_after_new_ttl_deletes_update` | fixed | [notes](bugs/load-after-new-ttl-deletes-update.md) |
@@ -613,7 +615,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `load_after_upgrade_forgets_earlier_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | `load_after_restore_forgets_later_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | `forced_first_load_forgets_kept_update` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
-| `forced-first-load-after-upgrade` | open | [notes](bugs/first-load-forgets-earlier-updates.md) |
+| `forced-first-load-after-upgrade` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -636,7 +638,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K20. During a zone's move, an island hears of the old origin's `zone remove` before it hears of the new suffix, or the suffix is handed over in two orders. Clients get NXDOMAIN from the zone above for names that exist. | fixed: `zone_above_denies_moving_zone`, `suffix_moved_in_two_orders_is_denied` |  |
 | K21. A resolver's zone moves to an island that has never shown it. Its serial starts again at 1, and islands that showed a later one raise `older-serial` and withhold it until `rewind`, which shows the older serial. | fixed: `moved_resolver_zone_starts_serial_again` |  |
 | K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | fixed by [resume](resume.md) |  |
-| K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | partly fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
+| K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | fixed for a backup that is not void; a rebuilding has no bound | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
 | K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |

@@ -16,3 +16,5 @@ The first form of the fix let a forced load begin the list after a restore too. 
 **Cost.** A file that undoes what a load under 0.3 did can need `--force`, for as long as the history has that load.
 
 **An independent check of the fix reports:** "Both scripts pass, and growing files, forced loads and re-signed zones after an upgrade from 0.3.0 and after a restore, on one gateway, found no load that --force could not make. A forced first load still ends the guard of updates that it kept, and after an unforced one each undoing of a 0.3 load needs --force, which in a signed zone included a renewal and adding a name (its NSEC)."
+
+**Ended by [bases](../load-bases.md).** The upgrade counts as an update, and no load, forced or not, changes which update is the last.

@@ -34,3 +34,7 @@ The gateway could hand those serials in as a command once it runs, as it does it
 ## What the independent checks tried
 
 The independent check saw a zone that had outrun the leap pass it once a neighbour was heard. It found that a neighbour with a much older serial sent a restored serial round the circle, to before that of the backup (`old_neighbour_sends_restored_serial_back`). A zone that was added again after the restore ignored the serial that had been told (`zone_added_after_restore_ignores_told_serial`).
+
+## Ended by ceilings
+
+The second remedy was taken: [a serial that would pass its ceiling is refused](../serial-ceilings.md). `CeilingsTest.aJumpPastTheCeilingIsRefusedAndARestorePassesAllBelowIt` has this input. A rebuilding and a void backup still have no bound.

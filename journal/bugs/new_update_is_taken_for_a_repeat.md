@@ -25,3 +25,9 @@ The script first allowed no error at all. Its author changed it to allow SERVFAI
 The independent check agreed that the first script asked for too much, since a twin and a replay cannot be told apart; with SERVFAIL allowed, none of 7,987 acknowledged changes was lost. It found that a twin which got SERVFAIL, and was resent 3 seconds later, got NOERROR without being applied (`refused_twin_is_acknowledged_when_resent`).
 
 The independent check sent add, delete and the twin to three different gateways, and sent the twin again to each, before and after all three were killed. It got SERVFAIL each time, and NOERROR only once another update had added the record.
+
+## The two seconds were a guess too
+
+"Later ones cannot be newly signed" is true, but they can be newly *sent*. A client that signs add, delete and add in one second, and whose third message takes 2 s to arrive, got NOERROR for an update that was not applied.
+`ResentUpdateTest` asserted just that reply, for a repeat after 3 s, and the two cannot be told apart. The window is gone: equal bytes get their first reply only while it is true, at any time.
+The cost is a SERVFAIL for a true repeat whose edits another client has since undone. Nothing is lost by that.

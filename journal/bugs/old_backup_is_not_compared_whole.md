@@ -16,3 +16,5 @@ Found by reading the manual against the code.
 `PrimaryBehindTest.soIsOneThatWasRewoundInFormat3` (`rewind-skips-the-comparison`) and `soIsOneThatAnOlderLeaderConfirmedByItsSoa` (`older-leader-skips-the-comparison`) are expected to fail. The second proposes the command that a leader of 0.3 would. In both, entering format 4 afterwards brings no comparison.
 
 **An independent check of the fix reports:** "With a real backup that 0.3 restored and this version then ran, a primary that had reused its serials was caught, where the earlier code served wrong records, and a catalog was read whole. A backup of 0.3 that this version restores was compared whole before the fix too, since that restore enters format 4 first."
+
+**Ended by the converter,** which marks every followed zone and catalog to be compared whole (`SerialsStepTest.eachFollowedZoneIsComparedWhole`).

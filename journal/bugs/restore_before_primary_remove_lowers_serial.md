@@ -1,6 +1,6 @@
 # A restore from before `primary remove` lowered a serial
 
-Script: `restore_before_primary_remove_lowers_serial`. Found by the independent check of connectors and orders. **Open until the order is repeated.**
+Script: `restore_before_primary_remove_lowers_serial`. Found by the independent check of connectors and orders. **Fixed.**
 
 **How it showed.** A zone was taken over from BIND and updated to serial 6, and BIND was left running. After a restore from before that, BIND confirmed serial 1. The repeated `primary remove` then used serials 2 to 6 again.
 
@@ -18,3 +18,5 @@ Two things are left to try: withhold the zone while its primary is below a told 
 Neither was written. The first does nothing for an island with no neighbour. The second must reach whichever gateway leads before its first check, also one that caught up from a checkpoint, and must lapse at a later `primary add` that a stopped gateway never saw.
 
 **An independent check of the fix reports:** "The script still fails as noted, and the repeated order leaps. I found that `primary remove` then `primary add` now stops following, and that leaps past 2,000 million are capped and repeat serials."
+
+**Ended by `resume` and [ceilings](../serial-ceilings.md).** No primary is followed until `resume`, and the order is repeated before it. A signed zone then waits for a version above its ceiling.

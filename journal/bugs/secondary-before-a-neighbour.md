@@ -1,6 +1,6 @@
 # A secondary mixed two histories before a restored origin heard a neighbour
 
-`secondary-before-a-neighbour`. It was left over from [the fix for the second leap](secondary_mixes_two_lives_after_second_leap.md), and found by reading. **Open for secondaries that share an address and a key.**
+`secondary-before-a-neighbour`. It was left over from [the fix for the second leap](secondary_mixes_two_lives_after_second_leap.md), and found by reading. **Fixed.**
 
 **How it showed.** A zone had outrun the leap of a restore. Its new life passed a secondary's serial before any neighbour was heard, and the secondary was sent the steps of the new history.
 
@@ -17,3 +17,5 @@ A neighbour does not end the doubt, as a secondary can be ahead of every neighbo
 Their requests are equal, so the only cure is never to send steps, and that would end IXFR at every island that was ever restored.
 
 **An independent check of the fix reports:** "With dig at a restored island with no neighbour, the first IXFR gave the whole zone and the next gave steps."
+
+**Ended by [ceilings](../serial-ceilings.md).** A zone with a ceiling repeats no serial, and keeps its steps. Any other goes whole to every secondary until `zone set --incremental`.

@@ -32,7 +32,7 @@ class CeilingsIT {
       drill.kill("earth-3");
       assertThat(lab.command("backup", backup, "--supersede", remedy).err())
           .contains("earth-3 did not answer");
-      drill.start("earth-3");
+      lab.restart("earth-3");
       assertThat(lab.command("backup", backup, "--supersede", remedy).ok())
           .contains("earlier backups are void");
       lab.command("zone", "load", farm(drill, DATE)).ok();
@@ -46,7 +46,7 @@ class CeilingsIT {
               drill.config("earth-3"),
               "--replace")
           .ok();
-      drill.start("earth-1", "earth-2", "earth-3");
+      lab.restart("earth-1", "earth-2", "earth-3");
       lab.resume("earth");
       assertThat(drill.add("earth-1", "barn.farm.earth.")).isGreaterThan(DATE);
       drill.awaitAlarm("earth-2", "serial-ceiling");
