@@ -556,7 +556,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
 | `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |
 | `formed-with-a-vacant-suffix` | open | [notes](bugs/hidden-moved-unheard.md) |
-| `salvage-ignores-manifest-copy` | open | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
+| `salvage-ignores-manifest-copy` | fixed | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
 | `hidden-moved-from-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `restored-before-an-untold-move` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `corrected-clock-of-older-origin` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
@@ -616,7 +616,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
 | K4. One gateway applies a log entry and is cut off for 2 s, while the entry fails on a majority. The entry is skipped, and a ticket that this gateway issued from it is lost. | fixed | [notes](bugs/k04-ticket-of-a-skipped-entry.md) |
-| K5. The only gateway of an island has a damaged checkpoint or log, even in history that nobody needs. `salvage` cannot be used, so the operator must restore, and loses everything since the backup. | partly fixed | [notes](bugs/k05-lone-gateway-loses-a-large-zones-file.md) |
+| K5. The only gateway of an island has a damaged checkpoint or log, even in history that nobody needs. `salvage` cannot be used, so the operator must restore, and loses everything since the backup. | fixed | [notes](bugs/k05-lone-gateway-loses-a-large-zones-file.md) |
 | K6. A primary's catalog loses members by mistake. Up to half of the zones are removed from every island, with their history, before any removal is held for confirmation. | documented, and breaks no promise |  |
 | K7. `adopt` is run from a script or otherwise without a terminal. It does not ask first, and discards changes that only the replica still had. | fixed: `adopt_without_terminal_discards` |  |
 | K8. A log entry exhausts the heap, never ends, or fails when replayed at a start. Every gateway stops at it until the operator orders `skip`, which loses that entry and whatever the same gateway sent after it. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |

@@ -15,3 +15,5 @@ Script: `bad_manifest_loses_lone_gateway`. Part of K5. Found by the independent 
 **Limits.** `salvage` does not use the copy, as it does not use parity, so start the gateway once first. `LargeZoneFileTest.soDoesASalvageThatComesBeforeAnyStart` is expected to fail, as `salvage-ignores-manifest-copy`. Damage to the manifest and to another file of the same checkpoint at once needs the spare.
 
 **An independent check of the fix reports:** "A lone gateway that was short of disk started with its update after each of 8 cases of a damaged, empty or lost manifest, also damaged while it ran, after a restore and after an upgrade from 0.3.0."
+
+**Later.** The copy of the manifest is now [one of the twins](k05-lone-gateway-loses-a-large-zones-file.md#twins-that-never-go), which never go. `salvage` reads it, and a start mends the manifest and other files together.

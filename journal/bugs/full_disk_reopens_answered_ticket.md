@@ -15,3 +15,13 @@ Script: `full_disk_reopens_answered_ticket`. Found by the check of the cluster's
 ## What the independent checks tried
 
 The independent check ran the script again, and looked for false refusals. Three gateways gave none in 4,462 reads of a ticket and an inbox during 321 updates, some of 20,000 records.
+
+## An update was refused after the disk had room again
+
+The script later failed in another way. With room on the disk and no alarm, an update got "such a command has just failed".
+
+**Cause.** `Quarantine` inferred a failed command from a restore in the middle of an entry. A write that fails on a full disk leads to such a restore too. Updates were then held for nine times as long as the replay had taken.
+
+**Fix.** `Applier`, which tells a command's failure from the disk's, now says so. Nothing is inferred.
+
+**Test.** `FailedCommandTest.aCommandThatMetAFullDiskIsNotHeldAfterwards`. Without the fix its second command is refused.

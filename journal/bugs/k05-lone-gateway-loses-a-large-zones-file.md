@@ -33,3 +33,20 @@ The manifest itself was left out, which was [a bug of its own](bad_manifest_lose
 The independent check flipped a bit in a zone's file, a table and a file of large values, under a running gateway and after a power cut, and the gateway mended unaided. It also cut the power seven times under load, five of them while a twin was being written, beside a gateway of 0.3 and twice going back to 0.3. No sampled update was missing.
 
 **An independent check of the fix reports:** "On a nearly full disk, parity mended 60 KiB of a zone's file and a bit in a store table, MANIFEST and CURRENT. A bad bit in the checkpoint's own manifest still loses the gateway, and salvage refuses it (bad_manifest_loses_lone_gateway)."
+
+## Twins that never go
+
+"What has no fix" above took the lack of room as given. But the gateway chose it: it deleted its twins in order to take more updates. It now refuses those updates instead, and the whole lost file is mended.
+
+- A checkpoint counts, and the log is cut, only once its twins and the copy of its manifest are durable.
+- The reserve grows by one checkpoint on an island of one or two, so refusals begin while the next twins still fit.
+- A founding makes its twins at once, where they used to come 10 s after the first start. So does an island that shrinks to two, which had none until its next checkpoint.
+- Parity is deleted, with its test: about 250 lines. It only stood in for missing twins.
+
+**The spare may still go.** The first plan kept it too. But it holds the log back and pins old tables, so a full disk could free nothing, and the twins cover all that it did.
+
+**A trap.** A compaction that frees space first writes new tables, and each then needs a twin. One that took all the room would leave none for the checkpoint that releases the old tables. So it is given up at half of the room.
+
+**Tests.** In `LargeZoneFileTest`, `soItDoesIfTheWholeFileIsLost` and `soDoesASalvageThatComesBeforeAnyStart` were expected to fail on 0.4.0. Three more cover the reserve, a checkpoint with no room, and an island that shrinks.
+
+**Cost.** Such an island refuses updates when it has one checkpoint's size more free space than before, and its twins stay.

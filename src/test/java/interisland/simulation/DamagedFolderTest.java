@@ -124,9 +124,8 @@ class DamagedFolderTest {
     checkpoint().close();
     change();
     stop();
-    // As on a disk that has no room for twins, with more damage than parity mends.
+    // As if the second copy were damaged too.
     Folders.delete(files.root().resolve("twins"));
-    Folders.delete(files.root().resolve("parity"));
     for (Path file : filesUnder("checkpoints")) {
       if (file.toString().endsWith(".blob") && damage(file, saved.getFirst())) {
         break;

@@ -19,9 +19,12 @@ import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
@@ -129,6 +132,40 @@ class FailedCommandTest {
       }
     }
     assertThat(first.state()).isEqualTo(throughTheLog ? Future.State.FAILED : Future.State.SUCCESS);
+  }
+
+  @Test
+  void aCommandThatMetAFullDiskIsNotHeldAfterwards() {
+    start(1);
+    Machine node = world.site("earth").machines().getFirst();
+    node.gateway()
+        .island()
+        .ledger()
+        .listen(
+            new Ledger.Listener() {
+              private int failures;
+
+              @Override
+              public void committed(Name apex, Head before, Ledger.Owners owners) {
+                // The second failure comes in the replay, which so takes a while.
+                if (failures++ < 2) {
+                  throw new UncheckedIOException(new IOException("no space left on device"));
+                }
+              }
+
+              @Override
+              public void replaced(Name apex) {}
+            });
+    var _ = add(node, "first");
+    assertThat(
+            world.runUntil(
+                () ->
+                    node.gateway().island().state().view().zones().get(EARTH).head().sequence()
+                        == 1,
+                30_000))
+        .isTrue();
+    world.run(500);
+    assertThat(world.await(add(node, "second")).refusal()).isNull();
   }
 
   private static CompletableFuture<TicketIssuer.Pending> miss(Machine node) {

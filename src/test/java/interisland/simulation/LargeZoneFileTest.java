@@ -1,11 +1,12 @@
 package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.folder.Checkpoint;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.federation.trust.CheapCurves;
@@ -56,19 +57,52 @@ class LargeZoneFileTest {
   }
 
   @Test
-  void theSecondCopiesGoWhenTheDiskIsNearlyFull() {
+  void updatesAreRefusedWhileThereIsStillRoomForSecondCopies() {
     start(1);
     Machine node = site.machines().getFirst();
-    world.run(15_000);
-    assertThat(node.disk.root().resolve("twins")).isNotEmptyDirectory();
-    node.disk.setFreeBytes(200 << 20);
+    long bytes = Checkpoint.read(newestCheckpoint(node)).manifest().bytes();
+    node.disk.setFreeBytes((256 << 20) + 5 * bytes / 2);
     world.run(1000);
-    world.await(node.gateway().cluster().pinCheckpoint()).close();
-    assertThat(node.disk.root().resolve("twins")).doesNotExist();
+    assertThat(node.gateway().cluster().diskNearlyFull()).isTrue();
   }
 
   @Test
-  void aLoneGatewayWithNoRoomForSecondCopiesKeepsASavedUpdate() throws IOException {
+  void aCheckpointWithNoRoomForItsCopiesDoesNotCount() {
+    start(1);
+    Machine node = site.machines().getFirst();
+    save(node, "saved");
+    Path before = newestCheckpoint(node);
+    node.disk.setFreeBytes(32 << 20);
+    assertThatThrownBy(() -> world.await(node.gateway().cluster().pinCheckpoint()))
+        .hasMessageContaining("no room for second copies");
+    assertThat(newestCheckpoint(node)).isEqualTo(before);
+
+    node.disk.setFreeBytes(1L << 40);
+    assertThat(world.runUntil(() -> !newestCheckpoint(node).equals(before), 20_000)).isTrue();
+    world.run(1000);
+    assertThat(Folders.list(node.disk.root().resolve("twins")))
+        .hasSize(Checkpoint.read(newestCheckpoint(node)).manifest().files().size() + 1);
+  }
+
+  @Test
+  void anIslandThatShrinksMakesSecondCopiesAtOnce() {
+    start(3);
+    world.run(15_000);
+    Machine node = site.leader().orElseThrow();
+    for (Machine other : others(node)) {
+      world.await(node.gateway().cluster().remove(other.member.name()));
+      other.kill();
+    }
+    world.run(5000);
+    node.kill();
+    Folders.delete(largestZoneFile(node));
+
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).isTrue();
+  }
+
+  @Test
+  void aLoneGatewayOnANearlyFullDiskKeepsASavedUpdate() throws IOException {
     Machine node = stoppedWithNoRoom();
     damage(node);
 
@@ -80,13 +114,12 @@ class LargeZoneFileTest {
   }
 
   @Test
-  @KnownBug("K5")
   void soItDoesIfTheWholeFileIsLost() {
     Machine node = stoppedWithNoRoom();
     Folders.delete(largestZoneFile(node));
 
     node.start();
-    assertThat(world.runUntil(node::serves, 20_000)).as("K5").isTrue();
+    assertThat(world.runUntil(node::serves, 20_000)).isTrue();
   }
 
   @ParameterizedTest
@@ -111,7 +144,6 @@ class LargeZoneFileTest {
   }
 
   @Test
-  @KnownBug("salvage-ignores-manifest-copy")
   void soDoesASalvageThatComesBeforeAnyStart() throws IOException {
     Machine node = stoppedWithNoRoom();
     assertThat(Restoration.salvage("earth", node.disk, CheapCurves.INSTANCE).position())
@@ -120,7 +152,7 @@ class LargeZoneFileTest {
 
     Throwable refusal =
         catchThrowable(() -> Restoration.salvage("earth", node.disk, CheapCurves.INSTANCE));
-    assertThat(refusal).as("salvage-ignores-manifest-copy").isNull();
+    assertThat(refusal).isNull();
   }
 
   private Machine stoppedWithNoRoom() {

@@ -396,6 +396,7 @@ public final class Applier {
         } catch (RuntimeException | StackOverflowError e) {
           // At once, so that no other task meets a state that is half changed.
           failures.failed(entry.position(), e);
+          state.commandFailed();
           restore(requireNonNull(newestCheckpoint).glanced());
           return;
         }
@@ -436,8 +437,11 @@ public final class Applier {
       return false;
     }
     boolean large = bytesSinceCheckpoint >= policy.logBytes() || unsavedNanos() >= dueNanos();
+    // An island that has shrunk to two members or one needs second copies from now on.
+    boolean uncopied =
+        !state.mark().canRefill() && requireNonNull(newestCheckpoint).manifest().mark().canRefill();
     return (wanted > checkpointed && applied >= wanted)
-        || ((large || lull || failed)
+        || ((large || lull || failed || uncopied)
             && returned
             && environment.state().nanos() - restUntilNanos >= 0);
   }
@@ -467,7 +471,7 @@ public final class Applier {
             () -> {
               try {
                 Checkpoint sealed = writer.get();
-                data.twins().renew(sealed, previous);
+                data.twins().add(sealed);
                 environment.raft().execute(() -> listener.checkpointed(sealed, bytes));
                 environment
                     .state()

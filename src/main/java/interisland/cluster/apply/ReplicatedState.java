@@ -365,4 +365,8 @@ public final class ReplicatedState {
   private static ByteWriter key(int table, Member member) {
     return Members.write(Keyspace.CONSENSUS.key(table), member);
   }
+
+  void commandFailed() {
+    machine.commandFailed();
+  }
 }

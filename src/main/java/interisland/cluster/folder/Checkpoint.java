@@ -70,6 +70,14 @@ public record Checkpoint(Path folder, Manifest manifest) {
     return sealed;
   }
 
+  boolean hasItsManifest() {
+    try {
+      return read(folder).manifest.equals(manifest);
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
   public long position() {
     return manifest.position();
   }

@@ -4,7 +4,6 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.cluster.log.Environment;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +24,9 @@ public final class CheckpointStore {
   private record Stretch(long end, long logBytes) {}
 
   private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
+
+  /** Clients are refused below this, plus room for two checkpoints and any second copy of one. */
+  private static final long RESERVE_BYTES = 256 << 20;
 
   private static final int SLOW_PEER_FACTOR = 8;
 
@@ -51,11 +53,21 @@ public final class CheckpointStore {
     return newest == null ? 0 : newest.manifest().bytesToWrite();
   }
 
+  /** Whether checkpoints need {@link Twins}. */
+  public boolean areCopied() {
+    return newest != null && !newest.manifest().mark().canRefill();
+  }
+
+  /** The free space below which the disk is nearly full. */
+  public long reserveBytes() {
+    return RESERVE_BYTES + 2 * bytesToWrite() + (areCopied() ? bytes() : 0);
+  }
+
   public long bytes() {
     return newest == null ? 0 : newest.manifest().bytes();
   }
 
-  /** The spare and the {@link Twins} go while the disk is short of room. */
+  /** The spare goes while the disk is short of room. The {@link Twins} never do. */
   public void allowSpare(boolean allowed) {
     if (spareAllowed != allowed) {
       spareAllowed = allowed;
@@ -76,6 +88,7 @@ public final class CheckpointStore {
         waiters.stream().filter(waiter -> waiter.position() <= published.position()).toList();
     waiters.removeAll(due);
     due.forEach(waiter -> waiter.future().complete(pin(published)));
+    environment.background().execute(() -> data.twins().keepOnly(published.manifest()));
     sweep();
   }
 
@@ -128,7 +141,7 @@ public final class CheckpointStore {
   }
 
   private int spares() {
-    return spareAllowed && newest != null && !newest.manifest().mark().canRefill() ? 1 : 0;
+    return spareAllowed && areCopied() ? 1 : 0;
   }
 
   private void sweep() {
@@ -143,9 +156,6 @@ public final class CheckpointStore {
         if (pins.stream().noneMatch(pin -> pin.folder().equals(folder))) {
           discard(folder);
         }
-      }
-      if (spares() == 0 && Files.exists(data.twins().folder())) {
-        discard(data.twins().folder());
       }
     } catch (UncheckedIOException e) {
       LOG.warn("an old checkpoint could not be removed: {}", e.getMessage());

@@ -23,9 +23,6 @@ import org.slf4j.LoggerFactory;
 
 /** The layout of a gateway's data folder, and each step that changes it, safe against a crash. */
 public final class DataFolder {
-  /** Clients are refused below this, plus room for two checkpoints. */
-  private static final long RESERVE_BYTES = 256 << 20;
-
   /** A log and the checkpoint that it follows. */
   public record Contents(LogStore log, Checkpoint checkpoint) {}
 
@@ -61,13 +58,7 @@ public final class DataFolder {
         new Replacement(
             disk,
             List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(
-                effects(),
-                SideJournal.mark(disk),
-                unchecked,
-                twins.folder(),
-                Parities.folder(disk),
-                announced()));
+            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
   }
 
   /** The folder of a node that is not running. */
@@ -272,16 +263,35 @@ public final class DataFolder {
     return new LogStore(disk.gatherRemains(log, LogStore.entryKey(after + 1), newScratch("log")));
   }
 
+  /** The newest checkpoint, with the second copy of its manifest if its own cannot be read. */
+  public Checkpoint newestByEitherManifest() {
+    try {
+      return newestCheckpoint();
+    } catch (MalformedException | UncheckedIOException e) {
+      List<Path> all = checkpoints();
+      if (all.isEmpty()) {
+        throw e;
+      }
+      return new Checkpoint(
+          all.getLast(), twins.manifest(position(all.getLast())).orElseThrow(() -> e));
+    }
+  }
+
   /** Has {@link Twins} mend the newest checkpoint's damaged files, and says if it did. */
   public boolean mendCheckpoint() {
     Checkpoint newest;
     try {
-      newest = newestCheckpoint();
+      newest = newestByEitherManifest();
     } catch (MalformedException | UncheckedIOException _) {
-      List<Path> all = checkpoints();
-      return !all.isEmpty() && twins.mendManifest(all.getLast(), position(all.getLast()));
+      return false;
     }
-    return twins.mend(newest);
+    boolean mended = twins.mend(newest);
+    if (!newest.hasItsManifest() && newest.isSound(disk)) {
+      LOG.warn("the manifest of {} was damaged, and its copy takes its place", newest.folder());
+      newest.adopt(disk);
+      return newest.hasItsManifest();
+    }
+    return mended;
   }
 
   private static long position(Path checkpoint) {
@@ -360,7 +370,9 @@ public final class DataFolder {
 
   /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
   public Checkpoint begin(Checkpoint sealed) {
-    return replace(sealed, FOUNDING_STAMP, false);
+    Checkpoint first = replace(sealed, FOUNDING_STAMP, false);
+    twins.scrub(first);
+    return first;
   }
 
   /** The same, from a checkpoint of its peers' that holds all that it ever acknowledged. */
@@ -413,10 +425,5 @@ public final class DataFolder {
 
   private Path refuted() {
     return Stamp.folder(disk).resolve("refuted");
-  }
-
-  /** The free space below which a disk is nearly full. */
-  public static long reserve(long checkpointBytesToWrite) {
-    return RESERVE_BYTES + 2 * checkpointBytesToWrite;
   }
 }

@@ -2,13 +2,16 @@ package interisland.cluster.folder;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,112 +21,124 @@ import org.slf4j.LoggerFactory;
 /**
  * A second copy of each file of the newest checkpoint, for a member that its peers could not
  * refill. Checkpoints and the running store share their large files by links, so one bad sector
- * would otherwise spoil them all. Where there is no room for a copy, its {@link Parities} remain.
- * Any thread may call.
+ * would otherwise spoil them all. A checkpoint counts, and the log is cut, only once it has its
+ * copies. Any thread may call.
  */
 public final class Twins {
+  /** Copies never take the last of the disk, which the log needs. */
+  private static final long LEFT_FREE_BYTES = 32 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(Twins.class);
 
   private final Disk disk;
   private final Path folder;
   private final Path scratch;
-  private final Parities parities;
+
+  /** The checkpoint that was copied last in this run. It may be about to count. */
+  private @Nullable Manifest newest;
 
   Twins(Disk disk, Path scratch) {
     this.scratch = scratch;
     this.disk = disk;
     folder = disk.root().resolve("twins");
-    parities = new Parities(disk, scratch);
   }
 
   Path folder() {
     return folder;
   }
 
-  /** Copies a new checkpoint's new files, and deletes those that neither it nor the last has. */
-  public synchronized void renew(Checkpoint next, @Nullable Checkpoint last) {
-    Set<String> needed =
-        Stream.concat(Stream.of(next), Stream.ofNullable(last))
-            .flatMap(Twins::names)
-            .collect(Collectors.toSet());
-    parities.keepOnly(next.manifest().mark().canRefill() ? Set.of() : needed);
-    complete(
-        next,
-        false,
-        () ->
-            Folders.list(folder).stream()
-                .filter(twin -> !needed.contains(String.valueOf(twin.getFileName()))));
+  /**
+   * Copies a new checkpoint's new files.
+   *
+   * @throws UncheckedIOException if it cannot copy them all. It then keeps none of them
+   */
+  public synchronized void add(Checkpoint next) {
+    complete(next);
+    newest = next.manifest();
   }
 
-  private static Stream<String> names(Checkpoint checkpoint) {
-    return Stream.concat(
-        checkpoint.manifest().files().stream().map(Manifest.File::uniqueName),
-        Stream.of(Parities.manifestName(checkpoint.position())));
+  /** Deletes all but the copies of the checkpoint that counts, unless a later one is on its way. */
+  synchronized void keepOnly(Manifest counting) {
+    if (newest != null && !newest.equals(counting)) {
+      return;
+    }
+    Set<Path> needed = places(counting).collect(Collectors.toSet());
+    try {
+      Folders.list(folder).stream().filter(twin -> !needed.contains(twin)).forEach(Folders::delete);
+    } catch (UncheckedIOException e) {
+      LOG.warn("old second copies could not be removed: {}", e.getMessage());
+    }
+  }
+
+  /** Whether the checkpoint has all the copies that it needs, sound or not. */
+  public boolean cover(Checkpoint checkpoint) {
+    return places(checkpoint.manifest()).allMatch(Files::exists);
   }
 
   /** Reads the copies of a sound checkpoint, and makes again those that are damaged or missing. */
   public synchronized void scrub(Checkpoint checkpoint) {
-    complete(
-        checkpoint,
-        true,
-        () ->
-            checkpoint.manifest().files().stream()
-                .filter(file -> !file.matches(twin(file)))
-                .map(this::twin));
-  }
-
-  /** A checkpoint counts without its copies, so a failure here stops nothing. */
-  private void complete(Checkpoint checkpoint, boolean scrubbing, Supplier<Stream<Path>> useless) {
     Manifest manifest = checkpoint.manifest();
-    if (manifest.mark().canRefill()) {
-      return;
-    }
-    parities.complete(checkpoint, scrubbing);
     try {
-      useless.get().forEach(Folders::delete);
-      for (Manifest.File file : manifest.files()) {
-        // The copies go when the disk is short of room, so they must not bring that about.
-        if (!Files.exists(twin(file))
-            && disk.freeBytes() - file.size() > 2 * DataFolder.reserve(manifest.bytesToWrite())) {
-          var _ = copy(file, checkpoint.folder().resolve(file.path()), twin(file));
-        }
-      }
+      manifest.files().stream()
+          .filter(file -> !file.matches(twin(file)))
+          .forEach(file -> Folders.delete(twin(file)));
+      complete(checkpoint);
     } catch (UncheckedIOException e) {
       LOG.warn("the checkpoint has no second copy: {}", e.getMessage());
     }
   }
 
-  /** Writes a manifest that cannot be read again from its copy. Returns whether it could. */
-  synchronized boolean mendManifest(Path checkpoint, long position) {
-    boolean mended = parities.mendManifest(checkpoint, position);
-    if (mended) {
-      LOG.warn("the manifest of {} was damaged, and its copy has taken its place", checkpoint);
+  private void complete(Checkpoint checkpoint) {
+    Manifest manifest = checkpoint.manifest();
+    if (manifest.mark().canRefill()) {
+      return;
     }
-    return mended;
+    List<Manifest.File> missing =
+        manifest.files().stream().filter(file -> !Files.exists(twin(file))).toList();
+    long bytes = missing.stream().mapToLong(Manifest.File::size).sum();
+    try {
+      if (bytes > 0 && disk.freeBytes() - bytes < LEFT_FREE_BYTES) {
+        throw new IOException("there is no room for second copies of " + (bytes >> 20) + " MiB");
+      }
+      for (Manifest.File file : missing) {
+        if (!copy(file, checkpoint.folder().resolve(file.path()), twin(file))) {
+          throw new IOException("the second copy of " + file.path() + " came out damaged");
+        }
+      }
+      if (!manifest(manifest.position()).equals(Optional.of(manifest))) {
+        Path draft = Files.write(Folders.create(scratch).resolve("twin"), manifest.encode());
+        place(draft, manifestTwin(manifest.position()));
+      }
+      disk.sync(disk.root());
+    } catch (IOException | UncheckedIOException e) {
+      missing.forEach(file -> Folders.delete(twin(file)));
+      throw new UncheckedIOException(e.getMessage(), new IOException(e));
+    }
   }
 
-  /** Mends each damaged file that its copy or its parity can. Returns whether there was any. */
+  /** The copy of the manifest of the checkpoint at this position, if it can be read. */
+  Optional<Manifest> manifest(long position) {
+    try {
+      return Optional.of(Manifest.decode(Files.readAllBytes(manifestTwin(position))));
+    } catch (IOException | MalformedException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Mends each damaged file that has a sound copy. Returns whether there was any. */
   synchronized boolean mend(Checkpoint checkpoint) {
     boolean any = false;
     for (Manifest.File file : checkpoint.manifest().files()) {
       Path place = checkpoint.folder().resolve(file.path());
-      if (file.matches(place)) {
-        continue;
-      }
-      if (file.matches(twin(file)) && copy(file, twin(file), place)) {
+      if (!file.matches(place) && file.matches(twin(file)) && copy(file, twin(file), place)) {
         LOG.warn("{} was damaged, and its second copy has taken its place", place);
-        any = true;
-      } else if (parities.mend(file, place)) {
-        LOG.warn("{} was damaged, and has been mended from its parity", place);
         any = true;
       }
     }
     return any;
   }
 
-  /**
-   * As {@link #mend} by copies, but leaves the checkpoint as it is, and works in another folder.
-   */
+  /** As {@link #mend}, but leaves the checkpoint as it is, and works in another folder. */
   public synchronized Checkpoint mendedCopy(Checkpoint damaged, Path other) {
     if (!Files.exists(folder)) {
       return damaged;
@@ -145,22 +160,39 @@ public final class Twins {
   private boolean copy(Manifest.File file, Path from, Path to) {
     Path draft = Folders.create(scratch).resolve("twin");
     try {
+      Folders.delete(draft);
       Folders.copy(from, draft);
-      disk.sync(draft);
-      if (!file.matches(draft)) {
-        return false;
+      boolean sound = file.matches(draft);
+      if (sound) {
+        place(draft, to);
       }
-      Path parent = Folders.create(requireNonNull(to.getParent()));
-      Folders.delete(to);
-      Folders.move(draft, to);
-      disk.sync(parent);
-      return true;
+      return sound;
     } finally {
       Folders.delete(draft);
     }
   }
 
+  private void place(Path draft, Path to) {
+    disk.sync(draft);
+    Path parent = Folders.create(requireNonNull(to.getParent()));
+    Folders.delete(to);
+    Folders.move(draft, to);
+    disk.sync(parent);
+  }
+
+  private Stream<Path> places(Manifest manifest) {
+    return manifest.mark().canRefill()
+        ? Stream.empty()
+        : Stream.concat(
+            manifest.files().stream().map(this::twin),
+            Stream.of(manifestTwin(manifest.position())));
+  }
+
   private Path twin(Manifest.File file) {
     return folder.resolve(file.uniqueName());
+  }
+
+  private Path manifestTwin(long position) {
+    return folder.resolve("manifest-" + position);
   }
 }

@@ -66,6 +66,9 @@ public interface ReplicatedMachine {
     return () -> true;
   }
 
+  /** The entry being applied has thrown, and not because of the disk. A restore follows. */
+  default void commandFailed() {}
+
   /** How many turns of {@link #beginDigest} cover all that is outside the store. */
   default int digestTurns() {
     return 1;

@@ -510,7 +510,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void makeRoom() {
     if (raft != null && standing.wantsRoom()) {
-      reclaimer.tick(requireNonNull(log).store(), checkpoints.bytesToWrite());
+      reclaimer.tick(
+          requireNonNull(log).store(), checkpoints.bytesToWrite(), checkpoints.areCopied());
     }
     if (standing.ownDiskNearlyFull()) {
       trimLog();
@@ -550,7 +551,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       if (retryTick > 0 && !standing.ownDiskNearlyFull()) {
         contents = data.withLogRewritten(contents);
       }
-      scrubber.opened();
+      scrubber.opened(contents.checkpoint());
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException e) {

@@ -44,13 +44,19 @@ final class Reclaimer {
     dueNanos = environment.raft().nanos();
   }
 
-  /** Begins a pass, if one is due and there is room for a checkpoint of this size. */
-  void tick(Store log, long checkpointBytes) {
+  /**
+   * Begins a pass, if one is due and there is room for a checkpoint of this size.
+   *
+   * @param copied whether the checkpoint, and so each new table, needs a second copy
+   */
+  void tick(Store log, long checkpointBytes, boolean copied) {
     long start = environment.raft().nanos();
-    long floor = SPARE_BYTES + checkpointBytes;
-    if (busy || start - dueNanos < 0 || environment.disk().freeBytes() < floor) {
+    long least = SPARE_BYTES + (copied ? 2 : 1) * checkpointBytes;
+    long free = environment.disk().freeBytes();
+    if (busy || start - dueNanos < 0 || free < least) {
       return;
     }
+    long floor = copied ? least + (free - least) / 2 : least;
     busy = true;
     var _ =
         compact(state, floor)

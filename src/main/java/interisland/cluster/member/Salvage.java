@@ -109,7 +109,7 @@ public final class Salvage {
   }
 
   private Checkpoint newest() {
-    Checkpoint found = data.newestCheckpoint();
+    Checkpoint found = data.newestByEitherManifest();
     return found.isSound(disk)
         ? found
         : readable(data.twins().mendedCopy(found, data.newScratch("mended")));

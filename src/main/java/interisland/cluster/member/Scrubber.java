@@ -50,9 +50,11 @@ final class Scrubber {
     this.pinner = pinner;
   }
 
-  void opened() {
+  /** A checkpoint that was fetched or converted has no second copies until its first check. */
+  void opened(Checkpoint checkpoint) {
     busy = false;
-    dueNanos = environment.raft().nanos() + FIRST_PAUSE_NANOS;
+    dueNanos =
+        environment.raft().nanos() + (data.twins().cover(checkpoint) ? FIRST_PAUSE_NANOS : 0);
   }
 
   void hurry() {

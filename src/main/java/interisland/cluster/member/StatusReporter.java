@@ -2,7 +2,6 @@ package interisland.cluster.member;
 
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.folder.CheckpointStore;
-import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
@@ -104,7 +103,7 @@ final class StatusReporter {
 
   void measureDisk() {
     freeBytes = environment.disk().freeBytes();
-    long reserve = DataFolder.reserve(checkpoints.bytesToWrite());
+    long reserve = checkpoints.reserveBytes();
     ownDiskNearlyFull = freeBytes < reserve;
     wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
     NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, environment.alarms(), self, freeBytes >> 20);

@@ -278,8 +278,12 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
+  public void commandFailed() {
+    quarantine.failed();
+  }
+
+  @Override
   public void restore(Path folder, long entry, List<Member> voters) {
-    quarantine.restoring();
     var _ = readMarks();
     zones.load(folder.resolve(ZONES_FILE));
     redone(entry, voters);

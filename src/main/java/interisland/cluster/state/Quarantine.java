@@ -37,8 +37,8 @@ final class Quarantine {
     applying = kind;
   }
 
-  /** A restore in the middle of an entry means that it failed. */
-  void restoring() {
+  /** The entry that is being applied has thrown. A failure of the disk is not its command's. */
+  void failed() {
     if (applying != null) {
       failed = applying;
       failedEntry = entry;

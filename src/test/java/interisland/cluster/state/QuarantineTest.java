@@ -12,9 +12,9 @@ class QuarantineTest {
   void onlyTheKindThatFailedRestsAndInProportion() {
     quarantine.applying(4, Integer.class);
     quarantine.passed(4);
-    quarantine.restoring();
+    quarantine.failed();
     quarantine.applying(5, String.class);
-    quarantine.restoring();
+    quarantine.failed();
     quarantine.applying(4, Integer.class);
     quarantine.passed(4);
     now = 100;
