@@ -46,6 +46,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |
 | [forgetful-disks](forgetful-disks.md) | a node whose disk comes back old or empty |
+| [lone-audit](lone-audit.md) | a lone gateway checks its zones against their digests |
 | [comparing-states](comparing-states.md) | finding a member whose state differs |
 | [damaged-files](damaged-files.md) | damaged, old and full disks |
 | [torn-tails](torn-tails.md) | telling a torn end of the log from damage |

@@ -29,7 +29,7 @@ Two independent checks read them. A row whose argument they refuted, even in par
 ## A fix is left to try
 
 - **K26, K27, K29.** A wrong state is found only by comparing. Members could compare a digest of each entry's effects before any is shown or sent, at the price of a round for each change. That would not find memory that goes bad later. [Applying the log again](bugs/k28-wrong-member-beside-a-copy.md) now settles some disputes between two.
-  An island of one is not beyond help. Checking zones against their own hashes and applying the log again need no peer, but are done only in a dispute.
+  An island of one is not beyond help. Checking zones against their own hashes and applying the log again need no peer, and the first is [now done regularly](lone-audit.md).
 - **K37.** A hub could pass on its heartbeats together, so that ages do not read too high. The error is on the safe side.
 - **K108.** `adopt` could compare the two sides of a fork record by record. It now says that it cannot tell, and needs `--accept-loss`.
 

@@ -61,10 +61,12 @@ public interface ZoneEditor {
 
   void advance(Name apex, Rr soa, Head head);
 
-  /** Sets all but {@link ZoneInfo#barred}. */
+  /** Sets all but {@link ZoneInfo#barred} and {@link ZoneInfo#unsound}. */
   void setInfo(Name apex, ZoneInfo info);
 
   void bar(Name apex, boolean barred);
+
+  void setUnsound(Name apex, boolean unsound);
 
   /**
    * The listener hears the apex of each zone that changed, by the time of the next snapshot, unless

@@ -11,9 +11,15 @@ import interisland.base.time.AgreedTime;
  *     #WITH_REPLIES}
  * @param behind true until the zone has caught up with what may have been shown of its history
  * @param barred true while its serial is older than one that was shown of another history
+ * @param unsound true while its records do not fit the digest in its head
  */
 public record ZoneInfo(
-    String origin, long staleAfterMs, long confirmedAt, boolean behind, boolean barred) {
+    String origin,
+    long staleAfterMs,
+    long confirmedAt,
+    boolean behind,
+    boolean barred,
+    boolean unsound) {
   /** The zone is as fresh as its origin's last heartbeat, so an idle zone needs no upkeep. */
   public static final long WITH_ORIGIN = -1;
 
@@ -35,6 +41,11 @@ public record ZoneInfo(
     this(origin, staleAfterMs, confirmedAt, behind, false);
   }
 
+  public ZoneInfo(
+      String origin, long staleAfterMs, long confirmedAt, boolean behind, boolean barred) {
+    this(origin, staleAfterMs, confirmedAt, behind, barred, false);
+  }
+
   public boolean isStaleAt(long ageMs) {
     return ageMs > staleAfterMs;
   }
@@ -52,19 +63,23 @@ public record ZoneInfo(
 
   /** Whether every lookup must miss. */
   public boolean withheld() {
-    return behind || barred;
+    return behind || barred || unsound;
   }
 
   public ZoneInfo withConfirmedAt(long time) {
-    return new ZoneInfo(origin, staleAfterMs, time, behind, barred);
+    return new ZoneInfo(origin, staleAfterMs, time, behind, barred, unsound);
   }
 
   /** Sets {@link #behind}. */
   public ZoneInfo withWithheld(boolean value) {
-    return new ZoneInfo(origin, staleAfterMs, confirmedAt, value, barred);
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, value, barred, unsound);
   }
 
   public ZoneInfo withBarred(boolean value) {
-    return new ZoneInfo(origin, staleAfterMs, confirmedAt, behind, value);
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, behind, value, unsound);
+  }
+
+  ZoneInfo withUnsound(boolean value) {
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, behind, barred, value);
   }
 }

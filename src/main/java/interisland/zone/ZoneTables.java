@@ -174,13 +174,19 @@ public final class ZoneTables implements ZoneEditor {
   @Override
   public void setInfo(Name apex, ZoneInfo info) {
     Held zone = change(apex);
-    zone.info = info.withBarred(zone.info.barred());
+    zone.info = info.withBarred(zone.info.barred()).withUnsound(zone.info.unsound());
   }
 
   @Override
   public void bar(Name apex, boolean barred) {
     Held zone = change(apex);
     zone.info = zone.info.withBarred(barred);
+  }
+
+  @Override
+  public void setUnsound(Name apex, boolean unsound) {
+    Held zone = change(apex);
+    zone.info = zone.info.withUnsound(unsound);
   }
 
   @Override

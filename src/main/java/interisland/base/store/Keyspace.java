@@ -18,7 +18,8 @@ public enum Keyspace {
   OUTSIDE(11),
   OWN_ZONES(12),
   SHOWN(13),
-  CLOCK(20);
+  CLOCK(20),
+  AUDIT(21);
 
   /** A key begins with its keyspace's code and its table's number. */
   public static final int TABLE_BYTES = 2;

@@ -19,10 +19,8 @@ import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
-import interisland.zone.journal.Ledger;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -250,10 +248,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   @Override
   public BooleanSupplier beginSelfCheck() {
     Zones now = zones.snapshot();
-    return () ->
-        now.all().stream()
-            .filter(Zone::whole)
-            .allMatch(zone -> Arrays.equals(Ledger.Copy.of(zone).digest(), zone.head().digest()));
+    return () -> now.all().stream().filter(Zone::whole).allMatch(ZoneAudit::fits);
   }
 
   @Override

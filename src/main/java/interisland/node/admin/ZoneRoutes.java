@@ -299,6 +299,7 @@ public final class ZoneRoutes implements RouteGroup {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
     }
     if (zone.info().withheld()
+        && !zone.info().unsound()
         && !orders.read(() -> island.feeds().isWithdrawn(zone))
         && !guard.isRestoredInAMove(zone)) {
       throw new Refusal(

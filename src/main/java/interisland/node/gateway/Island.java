@@ -1,6 +1,7 @@
 package interisland.node.gateway;
 
 import interisland.cluster.state.IslandState;
+import interisland.cluster.state.ZoneAudit;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.StreamTransport;
@@ -60,6 +61,7 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
+    state.add(new ZoneAudit(state, feeds::released));
     state.add(new SerialGuard(state, ledger, feeds::released));
     return new Island(
         state, directory, ledger, updates, transport, feeds, partials, tickets, upstream, outside,

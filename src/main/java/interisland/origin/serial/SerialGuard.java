@@ -192,7 +192,11 @@ public final class SerialGuard implements StateModule<Rewind> {
     if (zone != null && zone.info().barred() != barred) {
       replica.zones().bar(apex, barred);
     }
-    if (zone == null || zone.soa() == null || zone.info().behind() || barred) {
+    if (zone == null
+        || zone.soa() == null
+        || zone.info().behind()
+        || zone.info().unsound()
+        || barred) {
       if (justNow != null) {
         justNow.write(replica.store(), apex);
       }

@@ -200,6 +200,11 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
           Refusal.Reason.CONFLICT,
           "the zone " + apex + " is held back, as " + cause + "; see `interisland status`");
     }
+    if (zone.info().unsound()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the records of " + apex + " do not fit their digest; see `interisland status`");
+    }
     if (followsPrimary.test(apex)) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,

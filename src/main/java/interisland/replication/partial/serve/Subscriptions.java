@@ -236,7 +236,9 @@ public final class Subscriptions implements Ledger.Listener {
 
   /** Whether requests for its names must wait, after a restore, a new founding or a move. */
   boolean isHeldBack(Zone zone) {
-    return SerialGuard.isHeldBack(replica.island(), zone) || lists.isHidingInDoubt(zone.apex());
+    return zone.info().unsound()
+        || SerialGuard.isHeldBack(replica.island(), zone)
+        || lists.isHidingInDoubt(zone.apex());
   }
 
   /**
