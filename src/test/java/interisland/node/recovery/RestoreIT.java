@@ -58,6 +58,7 @@ class RestoreIT {
               first.path("epoch").asLong())
           .ok();
       drill.lab().restart(EARTH);
+      drill.lab().resume("earth");
 
       for (String node : EARTH) {
         assertThat(drill.outcome(node, "before.earth.")).isEqualTo("ok");
@@ -113,6 +114,7 @@ class RestoreIT {
       drill.kill("tharsis-1");
       Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok();
       drill.lab().restart("tharsis-1");
+      drill.lab().resume("tharsis");
       assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("ok");
       assertThat(ticket(drill, "b.library.earth.")).isNotEqualTo(lost);
       assertThatThrownBy(() -> drill.client("tharsis-1").get("/v1/tickets/" + lost))
@@ -154,6 +156,7 @@ class RestoreIT {
       drill.kill("tharsis-1");
       Shell.interisland("restore", backup, drill.config("tharsis-1"), "--replace").ok();
       lab.restart("tharsis-1");
+      lab.resume("tharsis");
       drill.add("tharsis-1", "restored.tharsis.");
       drill.add("earth-1", "meanwhile.earth.");
       drill.awaitAlarm("earth-1", "bad-bundles");
@@ -188,6 +191,8 @@ class RestoreIT {
       assertThat(asked.out()).contains("may be lost").containsPattern("\nearth\\. +" + kept);
       Shell.interisland("salvage", drill.config("earth-3"), "--accept-loss").ok();
       drill.lab().restart("earth-3");
+      assertThat(drill.outcome("earth-3", "kept.earth.")).isEqualTo("pending");
+      drill.lab().command("resume", "earth.", "--island=earth-3").ok();
       assertThat(drill.outcome("earth-3", "kept.earth.")).isEqualTo("ok");
       assertThat(Serials.isNewer((int) drill.add("earth-3", "after.earth."), (int) lost)).isTrue();
 
@@ -226,6 +231,8 @@ class RestoreIT {
               assertThat(drill.outcome("tharsis-1", "n" + unasked.next() + ".earth."))
                   .isEqualTo("nxdomain"));
 
+      assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("pending");
+      drill.lab().resume("tharsis");
       drill.add("tharsis-1", "reborn.tharsis.");
       drill.awaitAlarm("earth-1", "new-epoch");
       adopt(drill, "earth", "tharsis");
