@@ -413,6 +413,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: patterns, in: query, required: true, schema: {type: string}, description: "Zones or *.patterns, with commas between."}
+        - {name: suffix, in: query, schema: {type: boolean}, description: "Only open these suffixes, and withdraw no pattern of the same name."}
       responses:
         "200":
           description: Done.

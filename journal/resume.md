@@ -30,7 +30,7 @@ not published, for a suffix whose hidden zones the island cannot know. A plain `
 | Who tells the feeds of a change? | A listener; a version that they compare | With a version, the converter can close a suffix by writing one row, and a reload cannot lose a notice. |
 | Is a list of suffixes enough? | `resume SUFFIX...` alone; also `--except ZONE` | The usual move carves a zone out of a suffix, and the backup has never heard of that smaller suffix. The operator would know of the move and have no way to say so. Removing the zone instead makes its parent deny its names. |
 | Does `resume` open what the backup had closed? | Yes; no | No. That suffix was never published, and the list that `resume` prints would be the only warning. |
-| What if a closed suffix's name is also a hidden pattern? | `publish` does both; only opens | Only opens. Doing both would leak the very zone that was hidden in order to open the suffix. |
+| What if a closed suffix's name is also a hidden pattern? | `publish` does both; only opens; is refused, and `--suffix` only opens | Doing both leaks the very zone that was hidden in order to open the suffix. "Only opens" was built first (commit 6b135b5f), and was wrong: a client that repeats the order after a lost reply then withdraws the pattern. A moved zone is usually its own suffix, so that is the common case. |
 | One mark from `init`, or one for each gateway? | | One for each. A site's folder is copied to every machine, and only the first could use up a shared mark. A gateway that starts or is restored also deletes its own. A mark that cannot be deleted is refused, since it would be good for ever. |
 | Do overrides wait? | | No. They belong to no zone and never leave, and hosts may need them most in the blackout in which the restore happens. A lost `override remove` is thus served again until it is repeated. |
 

@@ -358,6 +358,7 @@ class Clients:
                     )
 
     def read_inbox(self, island, who, after=0, wait_s=0):
+        """Gives the place to go on from, or None if there was no answer."""
         result = self.call(
             random.choice(self.island(island)),
             f"/v1/inbox?after={after}&wait_s={wait_s}",
@@ -365,16 +366,17 @@ class Clients:
             wait=5,
         )
         self.note("inbox", who=who, after=after, **result)
-        return (
-            [answer["seq"] for answer in result["reply"]["answers"]]
-            if result["status"] == 200
-            else None
-        )
+        if result["status"] == 409:
+            return result["reply"]["after"]
+        if result["status"] != 200:
+            return None
+        return max([after, *(answer["seq"] for answer in result["reply"]["answers"])])
 
     def follow_inbox(self, island, who):
         after = 0
         while not self.over.value:
-            after = max([after, *(self.read_inbox(island, who, after, 1) or [])])
+            if (place := self.read_inbox(island, who, after, 1)) is not None:
+                after = place
             time.sleep(0.1)
 
     def transfer(self, node, zone, since=None, final=False):

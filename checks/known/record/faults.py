@@ -503,8 +503,14 @@ class Operator:
                 path,
                 *(self.lab / node / "node.toml" for node in self.members[island]),
             )
+            facts["zones"], facts["started"] = zones, now()
             for node in self.members[island]:
                 self.start(node)
+            for node in self.members[island]:
+                self.await_health(node)
+            self.rest(0, 3)
+            facts["resumed"] = now()
+            self.order(island, "resume?all=true")
             for zone in zones:
                 self.snapshot(island, zone)
                 self.c.held[zone].value = 0

@@ -86,6 +86,7 @@ class Judge:
             self.read_http,
             self.serials,
             self.hiding,
+            self.resuming,
             self.inboxes,
             self.keeping,
             self.health,
@@ -730,15 +731,26 @@ class Judge:
                             f"{island} {zone} {serial} at {self.t(known[0])} by {known[1]}",
                         )
 
+    def resuming(self):
+        for span in self.restores:
+            for (island, zone), shown in self.seen.items():
+                if island == span["island"] and zone in span["zones"]:
+                    self.counts["RESUME zones that waited"] += 1
+                    for serial, (got, witness, *_) in shown.items():
+                        if span["started"] < got < span["resumed"]:
+                            self.fail(
+                                "RESUME",
+                                "an own zone was shown before resume",
+                                f"{island} {zone} {serial} at {self.t(got)} by {witness}",
+                            )
+
     def inboxes(self):
         over, boxes, questions = self.events["over"][0]["at"], defaultdict(dict), defaultdict(list)
         for e in self.events["inbox"]:
             if e["status"] == 200:
                 island, seqs = e["node"][:-2], [entry["seq"] for entry in e["reply"]["answers"]]
                 life = sum(s["island"] == island and s["stopped"] < e["got"] for s in self.restores)
-                if seqs != list(range(e["after"] + 1, e["after"] + 1 + len(seqs))) and not (
-                    life and e["sent"] > over
-                ):
+                if seqs != list(range(e["after"] + 1, e["after"] + 1 + len(seqs))):
                     self.fail(
                         "T3 R5",
                         "an inbox has a gap",

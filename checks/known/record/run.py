@@ -171,9 +171,9 @@ def read_inboxes(clients, operator, island):
     for who in [f"r{n}" for n in range(REQUESTERS)] + SOURCES:
         after = 0
         for _ in range(1000):
-            if (page := clients.read_inbox(island, who, after)) == []:
+            if (place := clients.read_inbox(island, who, after)) == after:
                 break
-            after = max([after, *(page or [])])
+            after = after if place is None else place
 
 
 def record(folder, options):

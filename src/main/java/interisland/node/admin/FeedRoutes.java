@@ -32,7 +32,7 @@ public final class FeedRoutes implements RouteGroup {
     router.post(
         "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
     router.post("/v1/admin/hide", call -> hide(call, FeedCommand.Hide::new), "patterns");
-    router.post("/v1/admin/publish", call -> hide(call, FeedCommand.Publish::new), "patterns");
+    router.post("/v1/admin/publish", this::publish, "patterns", "suffix");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.get("/v1/admin/adopt", this::adoptionLoss, "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
@@ -62,6 +62,16 @@ public final class FeedRoutes implements RouteGroup {
     call.grant().require(Right.ADMIN);
     String origin = call.required("island");
     call.json(200, orders.read(() -> island.feeds().adoptionLoss(origin)));
+  }
+
+  private void publish(Call call) throws IOException {
+    boolean onlyOpens = call.flag("suffix");
+    hide(
+        call,
+        patterns ->
+            onlyOpens
+                ? new FeedCommand.Open(patterns.stream().map(ZonePattern::name).toList())
+                : new FeedCommand.Publish(patterns));
   }
 
   private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)

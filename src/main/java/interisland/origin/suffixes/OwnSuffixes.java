@@ -124,7 +124,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
         Refusal.Reason.CONFLICT,
         "the zone "
             + apex
-            + " is held back, as this island was restored; see `interisland status` and `interisland resume`");
+            + " is held back, as this island was restored and may have forgotten orders, such as to hide it; see `interisland status` and `interisland resume`");
   }
 
   /** Whether the island was ever restored, salvaged or rebuilt. */
@@ -149,6 +149,15 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public List<Name> all() {
     Party self = federation.get().party(replica.island());
     return self == null ? List.of() : self.suffixes().stream().sorted().toList();
+  }
+
+  /** Refuses a name that is not among {@link #all}. */
+  public void require(Name suffix) {
+    if (!all().contains(suffix)) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          suffix + " is not among this island's suffixes, which are " + all());
+    }
   }
 
   /** The suffixes, and the zones that were left out, which an order to resume can name. */
@@ -233,10 +242,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
     List<Name> awaiting = awaiting();
     List<Name> suffixes = all();
     for (Name name : order.suffixes()) {
-      if (!awaiting.contains(name) && !suffixes.contains(name)) {
-        throw new Refusal(
-            Refusal.Reason.NOT_FOUND,
-            name + " is not among this island's suffixes, which are " + suffixes);
+      if (!awaiting.contains(name)) {
+        require(name);
       }
     }
     for (Name name : order.except()) {

@@ -31,7 +31,7 @@ final class SuffixAlarms {
         !closed.isEmpty(),
         () ->
             ("the names under %s miss at other islands, as this island cannot know what was hidden there."
-                    + " `interisland hide` what must stay here, and then run `interisland publish %s`")
+                    + " `interisland hide` what must stay here, and then run `interisland publish --suffix %s`")
                 .formatted(closed, closed.getFirst()));
     show(
         replica,

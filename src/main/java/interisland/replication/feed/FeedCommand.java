@@ -28,6 +28,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Opens closed suffixes, and withdraws the other patterns from those that are hidden. */
   record Publish(List<ZonePattern> patterns) implements FeedCommand {}
 
+  /** Opens these suffixes if they are closed, and withdraws no pattern. */
+  record Open(List<Name> suffixes) implements FeedCommand {}
+
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}
 

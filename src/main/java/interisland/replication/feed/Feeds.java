@@ -450,11 +450,15 @@ public final class Feeds implements StateModule<FeedCommand> {
         return hiding.announce(orders.hide(patterns));
       }
       case FeedCommand.Publish(var patterns) -> {
+        List<Name> closed = hiding.closedAmong(patterns);
         List<ZonePattern> hidden =
-            patterns.stream().filter(each -> !hiding.isClosedSuffix(each)).toList();
+            patterns.stream().filter(each -> !closed.contains(each.name())).toList();
         boolean shown = hiding.announce(orders.publish(hidden));
         boolean vouched = hiding.vouchFor(hidden);
-        return hiding.open(patterns) || vouched || shown;
+        return hiding.open(closed) || vouched || shown;
+      }
+      case FeedCommand.Open(var suffixes) -> {
+        return hiding.open(suffixes);
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt(String origin) -> {

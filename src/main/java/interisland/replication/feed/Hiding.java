@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
@@ -138,15 +139,34 @@ final class Hiding {
     return true;
   }
 
-  /** An order to publish only opens such a suffix, even if a hidden pattern has the same name. */
-  boolean isClosedSuffix(ZonePattern pattern) {
-    return context.suffixes().closed().contains(pattern.name());
+  /**
+   * The closed suffixes that an order to publish names. It refuses one that is a hidden pattern
+   * too, since a repeat of the order would then withdraw the pattern.
+   */
+  List<Name> closedAmong(List<ZonePattern> patterns) {
+    List<Name> closed =
+        patterns.stream()
+            .map(ZonePattern::name)
+            .filter(context.suffixes().closed()::contains)
+            .toList();
+    for (Name suffix : closed) {
+      if (registry.get().settings.hidden.contains(new ZonePattern(suffix))) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s is both a closed suffix and a hidden pattern. `interisland publish --suffix %1$s` opens the suffix, and keeps that zone hidden"
+                .formatted(suffix));
+      }
+    }
+    return closed;
   }
 
-  /** Opens the closed suffixes among the patterns, and says whether there were any. */
-  boolean open(List<ZonePattern> patterns) {
-    List<ZonePattern> closed = patterns.stream().filter(this::isClosedSuffix).toList();
-    closed.forEach(suffix -> context.suffixes().open(suffix.name()));
+  /** Opens those of our suffixes that are closed, and says whether any was. */
+  boolean open(List<Name> suffixes) {
+    for (Name suffix : suffixes) {
+      context.suffixes().require(suffix);
+    }
+    List<Name> closed = suffixes.stream().filter(context.suffixes()::awaitsPublish).toList();
+    closed.forEach(context.suffixes()::open);
     return !closed.isEmpty();
   }
 

@@ -61,9 +61,14 @@ final class FeedCommands {
       name = "publish",
       description = "Withdraw patterns that were hidden, or open a closed suffix.")
   static final class Publish extends Hiding {
+    @Option(
+        names = "--suffix",
+        description = "Only open these suffixes, and withdraw no pattern of the same name.")
+    private boolean suffix;
+
     @Override
     JsonNode send() throws IOException {
-      return choose("publish");
+      return post("publish", "patterns", patterns(), "suffix", suffix ? true : null);
     }
   }
 

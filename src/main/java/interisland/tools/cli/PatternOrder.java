@@ -15,6 +15,10 @@ abstract class PatternOrder extends Order {
   private List<String> patterns = new ArrayList<>();
 
   JsonNode choose(String call) throws IOException {
-    return post(call, "patterns", String.join(",", patterns));
+    return post(call, "patterns", patterns());
+  }
+
+  String patterns() {
+    return String.join(",", patterns);
   }
 }

@@ -71,14 +71,20 @@ class ClosedSuffixTest {
   }
 
   @Test
-  void theOrderThatOpensItWithdrawsNoPatternOfTheSameName() {
+  void theOrderThatOpensItWithdrawsNoPatternOfTheSameNameEvenIfRepeated() {
     start("earth.", "*.earth.");
     close();
     earth.order(new FeedCommand.Hide(Archipelago.patterns("base.earth.")));
     earth.add("base.earth", 3);
     earth.add("lab.base.earth", 3);
 
-    earth.order(new FeedCommand.Publish(Archipelago.patterns("base.earth.")));
+    assertThatThrownBy(
+            () -> earth.order(new FeedCommand.Publish(Archipelago.patterns("base.earth."))))
+        .hasMessageContaining("--suffix");
+    assertThatThrownBy(() -> earth.order(new FeedCommand.Open(List.of(Name.of(HOST)))))
+        .hasMessageContaining("not among this island's suffixes");
+    assertThat(earth.order(new FeedCommand.Open(List.of(BASE)))).isTrue();
+    assertThat(earth.order(new FeedCommand.Open(List.of(BASE)))).isFalse();
     sea.run(70_000);
 
     assertThat(status(mars, HOST)).isEqualTo(Status.OK);
