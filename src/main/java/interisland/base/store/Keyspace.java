@@ -20,7 +20,8 @@ public enum Keyspace {
   SHOWN(13),
   SUFFIXES(14),
   SERIALS(18),
-  CLOCK(20);
+  CLOCK(20),
+  AUDIT(21);
 
   /** A key begins with its keyspace's code and its table's number. */
   public static final int TABLE_BYTES = 2;

@@ -202,6 +202,11 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     if (zone.info().barred()) {
       throw OwnSuffixes.refusal(apex);
     }
+    if (zone.info().unsound()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the records of " + apex + " do not fit their digest; see `interisland status`");
+    }
     if (followsPrimary.test(apex)) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
