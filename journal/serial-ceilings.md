@@ -68,7 +68,15 @@ That would last for good, so `zone set --incremental` takes the operator's word 
 
 ## Cost
 
-@@COST@@
+An edit costs two comparisons, and each zone of a command costs two reads of the store. The table has the CPU time of the state's thread for a transaction of one record, on a lone gateway with a backup.
+Each figure is the third call of a run. The two versions ran in turn, on four cores of a busy machine.
+
+| one call of | before, µs | with ceilings and bases, µs |
+|---|---|---|
+| 300,000 transactions in one zone | 5.5, 5.0, 4.9 | 4.5, 5.2, 5.5 |
+| 100,000 over 20,000 zones, so each is alone in its command's draft | 23.8, 22.9, 19.9 | 24.3, 30.2, 26.1 |
+
+Three calls of 3 million transactions each were all taken, at 102,000 to 117,000 a second.
 
 - After a restore each zone takes 10 updates a second, and at most 300 at once, until `backup --supersede`. The alarm is raised at once, since a burst can come at any time.
 - A resolver's zone takes a serial for each changed answer. One that averages over 10 a second uses up its room like any zone, and then its answers wait.
