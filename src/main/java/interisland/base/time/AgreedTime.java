@@ -37,6 +37,15 @@ public record AgreedTime(
     return new AgreedTime(elapsed, 0, 0, elapsed, new TreeMap<>());
   }
 
+  /**
+   * Whether a gateway's clock has jumped since it last reported, or a long time went unreported.
+   */
+  public boolean isSteppedBy(Reading reading) {
+    long reported = clocks.getOrDefault(reading.node, offset);
+    return reading.elapsed > elapsed + reading.tolerance
+        || Math.abs(reading.offset - reported) > reading.tolerance / 3;
+  }
+
   public AgreedTime after(Reading reading, List<String> voters) {
     if (reading.elapsed < elapsed - reading.tolerance) {
       return this;

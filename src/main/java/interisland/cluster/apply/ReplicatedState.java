@@ -175,7 +175,7 @@ public final class ReplicatedState {
     List<Member> voters = mark.voters();
     Outcome outcome = new Nothing();
     switch (Operation.decode(entry.operation())) {
-      case Operation.NewTerm _ -> {}
+      case Operation.NewTerm _ -> machine.interrupted();
       case Operation.Voters change -> {
         voters = change.voters();
         endSession(change.changed());

@@ -19,6 +19,9 @@ public interface ReplicatedMachine {
    */
   Object apply(long position, long time, byte[] command);
 
+  /** Applies a new leader's first entry. */
+  default void interrupted() {}
+
   /** Follows the commands of each log entry, and is called for entries that have none. */
   void applied(long position, List<Member> voters);
 

@@ -220,6 +220,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     }
   }
 
+  @Override
+  public void interrupted() {
+    subjects.forEach(StateModule::interrupted);
+  }
+
   /** Lets each subject complete what the last commands, or a founding, began. */
   public void finishEntry() {
     subjects.forEach(StateModule::finishEntry);

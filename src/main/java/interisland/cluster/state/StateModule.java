@@ -20,6 +20,12 @@ public interface StateModule<C extends Command<?>> {
   /** Rebuilds what it keeps in memory, after the store and the zones were replaced. */
   default void reload() {}
 
+  /**
+   * The log goes on under a new leader, or after a step of a clock. An island whose disks all went
+   * back in time does so too, and cannot tell the difference. It may change the state.
+   */
+  default void interrupted() {}
+
   /** Ends a log entry, before its view is published. It may still change the state. */
   default void finishEntry() {}
 

@@ -228,6 +228,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     save(next);
     if (command instanceof Report report) {
       count(report.reading, next);
+      if (known != null && known.isSteppedBy(report.reading)) {
+        state.interrupted();
+      }
     }
     return next.offset();
   }

@@ -56,7 +56,7 @@ final class SessionsStep implements Step {
   }
 
   /** It reads the rows as other steps have left them. */
-  private static void edit(Store store, int table, Consumer<ObjectNode> change) {
+  static void edit(Store store, int table, Consumer<ObjectNode> change) {
     Page.walk(
         store,
         Keyspace.FEED.key(table).toBytes(),
@@ -90,7 +90,7 @@ final class SessionsStep implements Step {
       id += gap(table);
       delisted.add(id);
     }
-    return new FeedMessage.Bulletin(beat, complete, entries, delisted);
+    return new FeedMessage.Bulletin(beat, complete, entries, delisted, null);
   }
 
   private static Listing.Shape shape(ByteReader in) {

@@ -11,6 +11,7 @@ final class Steps {
           new StreamsStep(), //
           new SessionsStep(), //
           new RequestsStep(), //
+          new TimelineStep(), //
           new RelayStep());
 
   private Steps() {}

@@ -9,8 +9,8 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Timeline;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -194,10 +194,12 @@ final class BulletinReceiver {
    * Checks the signature, and gives the heartbeat if it is to be taken. A new epoch is only
    * offered.
    */
-  private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] root) {
+  private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] listRoot) {
     Feed.State state = feed.state;
     SignedHeartbeat told = list.bulletin.beat();
     boolean sameEpoch = told.epoch() == feed.epoch();
+    Timeline.News news = list.bulletin.timeline();
+    byte[] root = feed.timeline.rootWith(listRoot, news);
     SignedHeartbeat beat =
         new SignedHeartbeat(told.epoch(), told.number(), told.time(), root, told.signature());
     context.verify(feed.origin, beat.statement(feed.origin), beat.signature());
@@ -210,8 +212,8 @@ final class BulletinReceiver {
 
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
-      state.nextZoneId = list.bulletin.nextZoneId();
-      compare(feed, list.bulletin.numberings(), sameEpoch);
+      state.forgottenFrom = news == null ? null : feed.timeline.partsAtZone(news);
+      feed.timeline.take(news, told.time(), state.version + 1);
       new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
       return beat;
     } else {
@@ -228,20 +230,10 @@ final class BulletinReceiver {
     return null;
   }
 
-  private static void compare(Feed feed, Numberings told, boolean sameEpoch) {
-    if (!sameEpoch) {
-      feed.state.numberings = null;
-    }
-    feed.state.reusedFrom = told.reusedFrom(feed.numberings());
-    if (!told.equals(Numberings.NONE)) {
-      feed.state.numberings = told;
-    }
-  }
-
   private void taken(Feed feed, FeedMessage.Bulletin bulletin) {
     heartbeats.reclaim(feed, Set.copyOf(bulletin.ceded()));
     Feed.State state = feed.state;
-    state.reusedFrom = null;
+    state.forgottenFrom = null;
     state.beating = true;
     state.rejection = null;
     if (state.offeredEpoch <= feed.epoch()) {

@@ -7,6 +7,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.base.store.Store;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Head;
 import java.util.List;
@@ -23,7 +24,7 @@ final class Copies {
   /** Stored parts, with a hash chained over them. */
   record Parts(long folder, int count, long bytes, byte[] hash) {}
 
-  record Kept(Parts parts, Head head, long confirmedAt, Seals.Place place) {}
+  record Kept(Parts parts, Head head, Stamp changed, long confirmedAt, Seals.Place place) {}
 
   private final Store store;
   private final String origin;
@@ -77,9 +78,9 @@ final class Copies {
   }
 
   /** Keeps the staged parts, in place of any older copy. */
-  void keep(long id, Head head, long confirmedAt, Seals.Place place) {
+  void keep(long id, Head head, Stamp changed, long confirmedAt, Seals.Place place) {
     dropKept(id);
-    kept.put(id, new Kept(requireNonNull(staged.remove(id)), head, confirmedAt, place));
+    kept.put(id, new Kept(requireNonNull(staged.remove(id)), head, changed, confirmedAt, place));
   }
 
   @Nullable Kept kept(long id) {

@@ -1,11 +1,11 @@
 package interisland.replication.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.cluster.log.ReplicatedLog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seal;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
@@ -44,14 +44,16 @@ final class CopyMaker {
   private static final class Encoding {
     private final long id;
     private final Zone zone;
+    private final Stamp changed;
     private final long confirmedAt;
     private @Nullable Iterator<byte[]> parts;
     private byte[] hash = new byte[0];
     private int index;
 
-    Encoding(long id, Zone zone, long confirmedAt) {
+    Encoding(long id, Zone zone, Stamp changed, long confirmedAt) {
       this.id = id;
       this.zone = zone;
+      this.changed = changed;
       this.confirmedAt = confirmedAt;
     }
 
@@ -69,8 +71,8 @@ final class CopyMaker {
     Ended end(FeedMessage.Part last) {
       Head head = Ledger.Copy.briefHead(zone);
       return new Ended(
-          new FeedMessage.CopyEnd(last, head, confirmedAt, false),
-          Seal.copyLeaf(id, head, confirmedAt, hash));
+          new FeedMessage.CopyEnd(last, head, changed, confirmedAt, false),
+          Seal.copyLeaf(id, head, changed, confirmedAt, hash));
     }
   }
 
@@ -127,8 +129,8 @@ final class CopyMaker {
                 subscriber -> Serving.lacksCopy(own, zone, id, subscriber.cursors.get(id)))) {
       return null;
     }
-    return new Encoding(
-        id, zone, requireNonNull(own.catalog.get(id)).trueAt(own.state.beat.time()));
+    Listing listing = own.catalog.require(id);
+    return new Encoding(id, zone, own.lastChange(listing), listing.trueAt(own.state.beat.time()));
   }
 
   private boolean start(Feed own, List<Encoding> batch, Runnable idle) {
@@ -179,7 +181,7 @@ final class CopyMaker {
       }
       ended.add(left.removeFirst().end(part));
     }
-    FeedMessage.Sealed<Ended> sealed = Proofs.sign(context, epoch, ended, Ended::leaf);
+    FeedMessage.Sealed<Ended> sealed = Proofs.sign(context, epoch, Stamp.START, ended, Ended::leaf);
     SortedMap<Integer, FeedMessage.CopyEnd> ends = new TreeMap<>();
     sealed.items().forEach((leaf, each) -> ends.put(leaf, each.end()));
     ended.clear();

@@ -29,7 +29,10 @@ final class CopyReceiver {
   private final Lookahead lookahead;
   private final Replicas replicas;
 
-  CopyReceiver(Context context, Lookahead lookahead, Replicas replicas) {
+  private final Branches branches;
+
+  CopyReceiver(Context context, Lookahead lookahead, Replicas replicas, Branches branches) {
+    this.branches = branches;
     this.context = context;
     this.lookahead = lookahead;
     this.replicas = replicas;
@@ -75,13 +78,13 @@ final class CopyReceiver {
     }
   }
 
-  /** Whether the copy would replace fetched names that are, or may be, of another history. */
+  /** Whether the copy would replace names that are, or may be, of another history. */
   private boolean refuses(Feed feed, FeedMessage.CopyEnd end) {
-    Name apex = feed.catalog.require(end.last().id()).apex();
-    if (replicas.findsFork(feed, apex, end.head())) {
+    Listing listing = feed.catalog.require(end.last().id());
+    if (end.install() && branches.findsFork(feed, listing, end)) {
       return true;
     }
-    boolean waits = replicas.awaitsComparison(feed, apex);
+    boolean waits = replicas.awaitsComparison(feed, listing.apex());
     if (waits) {
       feed.state.rejection =
           "a full copy was put off until the origin has confirmed the history of the names held";
@@ -107,7 +110,8 @@ final class CopyReceiver {
                 throw new MalformedException("a message has two copies of one zone");
               }
               byte[] hash = Copies.hashWith(before.hash(), last.bytes());
-              leaves.put(leaf, Seal.copyLeaf(id, end.head(), end.confirmedAt(), hash));
+              leaves.put(
+                  leaf, Seal.copyLeaf(id, end.head(), end.changed(), end.confirmedAt(), hash));
             });
     return group.seal().open(context, feed.origin, feed.epoch(), leaves);
   }
@@ -125,7 +129,7 @@ final class CopyReceiver {
       throw new MalformedException("a full copy of " + listing.apex() + " is older than the zone");
     }
     Ledger.Copy copy = lookahead.result(feed.origin, building(feed, end.last(), before));
-    replicas.install(feed, listing, copy, end.head(), end.confirmedAt());
+    branches.install(feed, listing, copy, end);
     feed.state.rejection = null;
   }
 
@@ -174,7 +178,7 @@ final class CopyReceiver {
               if (feed.held(id) != null
                   && served.stream().anyMatch(subscriber -> subscriber.cursors.get(id) != null)) {
                 feed.copies.stage(id, requireNonNull(staged.get(id)), end.last().bytes());
-                feed.copies.keep(id, end.head(), end.confirmedAt(), place);
+                feed.copies.keep(id, end.head(), end.changed(), end.confirmedAt(), place);
               } else {
                 feed.copies.dropStaged(id);
                 feed.seals.drop(place);

@@ -74,6 +74,7 @@ final class Crowding {
     return !feed.own
         && listSent != Cursor.NONE
         && subscriber.due.isEmpty()
+        && !feed.timeline.hasRunAfter(listSent)
         && subscriber.state.epoch == feed.epoch()
         && ((context.since(subscriber.pipeline.bulletinAt) < pause(feed, crowd(feed, subscriber))
                 && !feed.catalog.hasChangedAfter(listSent))

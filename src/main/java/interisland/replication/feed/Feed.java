@@ -14,10 +14,12 @@ import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.StoredMap;
+import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,17 +186,14 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;
 
-    /** The first zone number that the origin had not given out at the last heartbeat, or else 0. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    long nextZoneId;
+    /** Of our own feed; see {@link Stamper}. */
+    Stamper.State stamper = Stamper.State.FIRST;
 
-    /** As the origin last stated them. Null if it has not, as before format 4. */
+    /** While a list is taken: the first zone number that its origin has forgotten giving out. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    @Nullable Numberings numberings;
+    @Nullable Long forgottenFrom;
 
-    /** While a list is taken: the first zone number that it shows to have been given out twice. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @Nullable Long reusedFrom;
+    Unproven unproven = new Unproven();
 
     /** The forked zones that the origin has hidden or removed. They are kept, and not shown. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -227,6 +226,8 @@ final class Feed {
   final boolean own;
   final State state;
   final Catalog catalog;
+  final Timeline timeline;
+  final Lineages lineages;
   final StoredMap<Holding> holdings;
 
   /** See {@link Carryover}. */
@@ -245,13 +246,15 @@ final class Feed {
   private final Context context;
   private Choice wanted;
 
-  Feed(Context context, String origin, State state) {
+  Feed(Context context, Lineages lineages, String origin, State state) {
+    this.lineages = lineages;
     this.context = context;
     this.origin = origin;
     this.state = state;
     own = origin.equals(context.island());
     Store store = context.store();
     catalog = new Catalog(store, origin);
+    timeline = new Timeline(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
     carriedHeads =
         new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
@@ -283,14 +286,19 @@ final class Feed {
     return epoch() != SignedHeartbeat.NO_EPOCH;
   }
 
-  Numberings numberings() {
-    return state.numberings == null ? Numberings.NONE : state.numberings;
+  /** That of the last version which this island made or showed at the apex, in the list's epoch. */
+  Lineage lineage(Name apex) {
+    return lineages.get(origin, apex, epoch());
   }
 
-  /** Whether the origin has gone back to a time before it gave out this zone number. */
+  /** The last change to one of our own zones, which may be its addition. */
+  Stamp lastChange(Listing listing) {
+    return lineage(listing.apex()).changed().max(timeline.additionOf(listing.id()));
+  }
+
+  /** While a list is taken: whether its origin has gone back to before it gave out this number. */
   boolean hasForgotten(long id) {
-    return (state.nextZoneId != 0 && id >= state.nextZoneId)
-        || (state.reusedFrom != null && id >= state.reusedFrom);
+    return state.forgottenFrom != null && id >= state.forgottenFrom;
   }
 
   boolean holdsBack(Zone zone) {
@@ -426,6 +434,7 @@ final class Feed {
   void flush() {
     context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(state));
     catalog.flush();
+    timeline.flush();
     holdings.flush();
     carriedHeads.flush();
     seals.flush();

@@ -7,8 +7,10 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.delta.ScriptReader;
@@ -33,15 +35,17 @@ final class FeedReceiver {
   private final Context context;
   private final Lookahead lookahead;
   private final Replicas replicas;
+  private final Branches branches;
   private final BulletinReceiver bulletins;
   private final CopyReceiver copies;
 
-  FeedReceiver(Context context, Replicas replicas, BulletinReceiver bulletins) {
+  FeedReceiver(Context context, Replicas replicas, Branches branches, BulletinReceiver bulletins) {
+    this.branches = branches;
     this.context = context;
     this.replicas = replicas;
     lookahead = new Lookahead(context.replica());
     this.bulletins = bulletins;
-    copies = new CopyReceiver(context, lookahead, replicas);
+    copies = new CopyReceiver(context, lookahead, replicas, branches);
   }
 
   Lookahead lookahead() {
@@ -160,11 +164,13 @@ final class FeedReceiver {
               (leaf, run) ->
                   leaves.put(
                       leaf, Seal.headLeaf(run.id(), requireNonNull(drafts.get(run.id())).head())));
-      seals.add(group.seal().open(context, feed.origin, feed.epoch(), leaves, check));
+      Seal seal = group.seal().withStamp(group.seal().stamp().plus(feed.timeline.last()));
+      seals.add(seal.open(context, feed.origin, feed.epoch(), leaves, check));
     }
     for (int i = 0; i < seals.size(); i++) {
       long number = feed.nextNumber();
       feed.seals.keep(number, seals.get(i));
+      Stamp stamp = seals.get(i).seal().stamp();
       segment
           .groups()
           .get(i)
@@ -175,11 +181,15 @@ final class FeedReceiver {
                 feed.seals.mark(run.id(), draft.head().sequence(), new Seals.Place(number, leaf));
                 context.ledger().commit(draft);
                 feed.touched.add(run.id());
-                feed.state.forked.remove(run.id());
+                Listing listing = feed.catalog.require(run.id());
+                if (!feed.state.unproven.has(listing.apex())) {
+                  feed.state.forked.remove(run.id());
+                }
+                branches.advanced(feed, listing, stamp);
                 feed.state.rejection = null;
 
                 feed.state.failed.remove(run.id());
-                replicas.refresh(feed, feed.catalog.require(run.id()));
+                replicas.refresh(feed, listing);
               });
     }
   }

@@ -8,10 +8,11 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Stamp;
+import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
@@ -181,9 +182,7 @@ final class FeedSender {
     }
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
-    long nextZoneId = feed.state.nextZoneId;
-    Numberings numberings =
-        complete || feed.catalog.isReshapedAfter(listSent) ? feed.numberings() : Numberings.NONE;
+    Timeline.News timeline = feed.timeline.since(listSent);
     List<Long> ceded = ceded(feed);
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
@@ -199,8 +198,7 @@ final class FeedSender {
               complete,
               entries,
               delisted,
-              nextZoneId,
-              numberings,
+              timeline,
               ceded);
         });
   }
@@ -360,6 +358,8 @@ final class FeedSender {
       }
     }
     long epoch = feed.epoch();
+    Stamp listed = feed.timeline.last();
+    Stamp latest = feed.own ? latestChange(feed, stretches) : Stamp.START;
     long bytes = stretches.stream().mapToLong(FeedSender::bytes).sum() / USUAL_COMPRESSION;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -371,7 +371,7 @@ final class FeedSender {
           List<FeedMessage.Sealed<FeedMessage.Run>> groups = new ArrayList<>();
           for (FeedMessage.Sealed<Stretch> group :
               feed.own
-                  ? List.of(Proofs.sign(context, epoch, stretches, Stretch::leaf))
+                  ? List.of(Proofs.sign(context, epoch, latest, stretches, Stretch::leaf))
                   : proofs.narrow()) {
             SortedMap<Integer, FeedMessage.Run> runs = new TreeMap<>();
             group
@@ -388,9 +388,25 @@ final class FeedSender {
           byte[] check =
               feed.own ? groups.getFirst().seal().check(feed.origin, epoch, leaves) : new byte[0];
           FeedMessage.Segment segment =
-              new FeedMessage.Segment(groups, DeltaCodec.encode(steps), check);
+              new FeedMessage.Segment(relativeTo(listed, groups), DeltaCodec.encode(steps), check);
           return steps.getFirst().pieces() > 0 ? new FeedMessage.LastStep(segment) : segment;
         });
+  }
+
+  private static Stamp latestChange(Feed own, List<Stretch> stretches) {
+    return stretches.stream()
+        .map(stretch -> own.lastChange(own.catalog.require(stretch.id())))
+        .reduce(Stamp.START, Stamp::max);
+  }
+
+  private static <T> List<FeedMessage.Sealed<T>> relativeTo(
+      Stamp base, List<FeedMessage.Sealed<T>> groups) {
+    return groups.stream()
+        .map(
+            group ->
+                new FeedMessage.Sealed<>(
+                    group.seal().withStamp(group.seal().stamp().minus(base)), group.items()))
+        .toList();
   }
 
   /** Small copies together, or else the next part of the large one that is nearest its end. */
@@ -462,7 +478,8 @@ final class FeedSender {
     boolean install = spot.sent() == Cursor.NONE;
     FeedMessage.Part last = new FeedMessage.Part(id, index, feed.copies.part(kept.parts(), index));
     proofs.add(
-        kept.place(), new FeedMessage.CopyEnd(last, kept.head(), kept.confirmedAt(), install));
+        kept.place(),
+        new FeedMessage.CopyEnd(last, kept.head(), kept.changed(), kept.confirmedAt(), install));
     return new FeedCommand.Move(
         id, spot, Cursor.Spot.at(install ? kept.head().sequence() : spot.sent()));
   }

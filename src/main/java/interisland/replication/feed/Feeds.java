@@ -46,6 +46,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   private final Replicas replicas;
   private final Heartbeats heartbeats;
   private final Publisher publisher;
+  private final Ancestry ancestry;
   private final Hiding hiding;
   private final FeedReceiver receiver;
   private final Inbox inbox;
@@ -69,8 +70,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     context = new Context(replica, ledger, transport, directory);
     serving = new Serving(context, () -> registry().topology());
     replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
+    Branches branches = new Branches(context, replicas, serving);
     heartbeats =
-        new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
+        new Heartbeats(
+            context, serving, replicas, branches, () -> registry().topology(), new Broadcast());
     publisher =
         new Publisher(
             context,
@@ -78,6 +81,7 @@ public final class Feeds implements StateModule<FeedCommand> {
             this::isHidden,
             apex -> registry().vetting.holds(apex),
             apex -> registry().successions.needsMark(apex));
+    ancestry = new Ancestry(this::registry, publisher);
     hiding =
         new Hiding(
             context,
@@ -86,13 +90,21 @@ public final class Feeds implements StateModule<FeedCommand> {
             secret,
             apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
     BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
-    receiver = new FeedReceiver(context, replicas, bulletins);
+    receiver = new FeedReceiver(context, replicas, branches, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
     Handover handover = new Handover(context, () -> registry().topology());
     reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
     sessions =
         new Sessions(
-            context, this::registry, serving, replicas, inbox, handover, hiding, new Broadcast());
+            context,
+            this::registry,
+            serving,
+            replicas,
+            branches,
+            inbox,
+            handover,
+            hiding,
+            new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -104,6 +116,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         new Ledger.Listener() {
           @Override
           public void committed(Name apex, Head before, Ledger.Owners owners) {
+            publisher.committed(registry().own(), apex);
             infoChanged(apex);
             registry().successions.committed(apex, owners);
           }
@@ -200,6 +213,10 @@ public final class Feeds implements StateModule<FeedCommand> {
       own.subscribers.values().forEach(subscriber -> subscriber.due.add(listing.id()));
     }
     listeners.forEach(listener -> listener.zoneChanged(apex));
+  }
+
+  public Ancestry ancestry() {
+    return ancestry;
   }
 
   public boolean isIsland(String name) {
@@ -449,7 +466,9 @@ public final class Feeds implements StateModule<FeedCommand> {
       }
       case FeedCommand.Unsubscribe unsubscribe -> orders.unsubscribe(unsubscribe.patterns());
       case FeedCommand.Hide(var patterns) -> {
-        return hiding.announce(orders.hide(patterns));
+        boolean news = hiding.announce(orders.hide(patterns));
+        publisher.hid(registry().own());
+        return news;
       }
       case FeedCommand.Publish(var patterns) -> {
         boolean shown = hiding.announce(orders.publish(patterns));
@@ -523,6 +542,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         leader.hurry(feed);
       }
     }
+  }
+
+  @Override
+  public void interrupted() {
+    publisher.interrupted(registry().own());
   }
 
   @Override

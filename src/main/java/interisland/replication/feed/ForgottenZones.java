@@ -10,16 +10,16 @@ import java.util.stream.Gatherers;
 
 /**
  * Finds out whether an origin has hidden a zone that it forgot when it went back. Its list lacks
- * the zone either way, so an island that keeps a replica asks whenever the origin's {@link
- * HidingNote} changes. It acts from format 4, while a command is applied.
+ * the zone either way, so an island that keeps a replica asks whenever the origin begins a run, as
+ * each order to hide does. It runs only while a command is applied.
  */
 record ForgottenZones(Context context, Registry registry, Replicas replicas) {
   /** What an origin was last asked. A new session may mean that it has lost the question. */
-  record Question(long session, long noteTime, List<Name> apexes) {}
+  record Question(long session, int run, List<Name> apexes) {}
 
   void ask(Feed feed) {
     Feed.State state = feed.state;
-    if (state.note == null || state.intake != null) {
+    if (state.intake != null) {
       return;
     }
     List<Name> shown =
@@ -27,7 +27,7 @@ record ForgottenZones(Context context, Registry registry, Replicas replicas) {
             .filter(apex -> feed.keepsUnlisted(apex) && !state.withdrawn.contains(apex))
             .toList();
     Question question =
-        shown.isEmpty() ? null : new Question(state.session, state.note.time(), shown);
+        shown.isEmpty() ? null : new Question(state.session, feed.timeline.last().run(), shown);
     if (question != null && !question.equals(state.forgottenAsked)) {
       shown.stream()
           .map(ZonePattern::new)

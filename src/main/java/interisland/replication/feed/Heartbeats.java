@@ -8,6 +8,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ final class Heartbeats {
   private final Context context;
   private final Serving serving;
   private final Replicas replicas;
+  private final Branches branches;
   private final Supplier<FeedTopology> topology;
   private final FeedListener listener;
 
@@ -42,11 +44,13 @@ final class Heartbeats {
       Context context,
       Serving serving,
       Replicas replicas,
+      Branches branches,
       Supplier<FeedTopology> topology,
       FeedListener listener) {
     this.context = context;
     this.serving = serving;
     this.replicas = replicas;
+    this.branches = branches;
     this.topology = topology;
     this.listener = listener;
   }
@@ -85,6 +89,7 @@ final class Heartbeats {
       long time = vouch(feed, beat, arrivedAt);
       show(feed, sorted.added, sorted.moved);
       confirmRestore(feed, time);
+      branches.review(feed);
       if (first) {
         listener.listed(feed.origin);
       }
@@ -191,11 +196,7 @@ final class Heartbeats {
       if (keepsForks && feed.hasForgotten(old.id())) {
         sorted.forgotten.add(old);
       }
-      boolean forked = feed.state.forked.contains(old.id());
-      if (keepsForks
-          && (forked
-              ? !feed.state.refills.contains(old.id())
-              : sorted.forgotten.contains(old) && holdsNames(feed, old.apex()))) {
+      if (keepsForks && isOnlyCopy(feed, old, sorted.forgotten.contains(old))) {
         // It may be the only copy of its changes, so only an adoption lets it go.
         feed.state.forkedPartials.add(old.apex());
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
@@ -210,12 +211,17 @@ final class Heartbeats {
     return old.sameHistory(listing) || old.isMendedBy(listing, feed.epoch());
   }
 
-  private boolean holdsNames(Feed feed, Name apex) {
-    Zone zone = context.zone(apex);
-    return zone != null
-        && zone.info().origin().equals(feed.origin)
-        && zone.soa() != null
-        && zone.size() > 0;
+  /**
+   * Whether a replica that leaves the list has anything that its origin did not know it gave up.
+   */
+  private boolean isOnlyCopy(Feed feed, Listing leaving, boolean forgotten) {
+    if (feed.state.forked.contains(leaving.id())) {
+      return !feed.state.refills.contains(leaving.id());
+    }
+    Zone zone = context.zone(leaving.apex());
+    return forgotten
+        ? zone != null && zone.info().origin().equals(feed.origin) && Branches.holdsNames(zone)
+        : Branches.hasOwnChanges(feed, leaving);
   }
 
   /**
@@ -228,10 +234,11 @@ final class Heartbeats {
     Zone zone = context.zone(apex);
     if (sorted.forgotten.contains(old) && feed.state.forkedPartials.contains(apex)) {
       replicas.stopClock(feed, apex);
+      Branches.note(feed, apex, Stamp.START); // the list has judged it, whatever a reply said
       return false;
     }
     if (feed.isSetAside(apex)) {
-      if (successor == null && feed.state.nextZoneId != 0) {
+      if (successor == null) {
         replicas.withdraw(feed, apex);
       }
       return false;

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Seal;
+import interisland.replication.feed.wire.Stamp;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -23,11 +24,11 @@ final class Proofs<T> {
 
   /** Seals items of our own. Any thread may call. */
   static <T> FeedMessage.Sealed<T> sign(
-      Context context, long epoch, List<T> items, Function<T, byte[]> leaf) {
+      Context context, long epoch, Stamp stamp, List<T> items, Function<T, byte[]> leaf) {
     SortedMap<Integer, T> placed = new TreeMap<>();
     items.forEach(item -> placed.put(placed.size(), item));
     return new FeedMessage.Sealed<>(
-        Seal.sign(context, epoch, items.stream().map(leaf).toList()), placed);
+        Seal.sign(context, epoch, stamp, items.stream().map(leaf).toList()), placed);
   }
 
   /** Only on the state loop. */

@@ -6,8 +6,8 @@ import interisland.dns.Name;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Publisher {
   private final Context context;
   private final Heartbeats heartbeats;
+  private final Stamper stamper;
 
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
@@ -47,10 +48,12 @@ final class Publisher {
     this.hidden = hidden;
     this.context = context;
     this.heartbeats = heartbeats;
+    stamper = new Stamper(context);
   }
 
   /** A full disk can cut a log entry short, and what it had noted is then no part of the state. */
   void reload() {
+    stamper.reload();
     replaced.clear();
     unreleased.clear();
   }
@@ -64,6 +67,24 @@ final class Publisher {
     if (!staysMarked && (listing != null || ownZone(apex) != null)) {
       replaced.add(apex);
     }
+  }
+
+  /** Stamps a transaction. A zone that is not listed gets its stamp with its listing. */
+  void committed(Feed own, Name apex) {
+    Listing listing = own.catalog.get(apex);
+    if (listing != null && !listing.hasMoved() && own.epoch() == context.replica().epoch()) {
+      Branches.note(own, apex, stamper.next(own));
+    }
+  }
+
+  /** The island may have gone back in time. */
+  void interrupted(Feed own) {
+    stamper.interrupt(own);
+  }
+
+  /** Begins a run, so that islands ask again about their {@link ForgottenZones}. */
+  void hid(Feed own) {
+    stamper.branch(own);
   }
 
   void changed(Feed own, Name apex) {
@@ -87,9 +108,10 @@ final class Publisher {
       }
     }
     unreleased.clear();
-    if (!replaced.isEmpty() || own.epoch() != context.replica().epoch()) {
+    if (!replaced.isEmpty() || own.epoch() != context.replica().epoch() || stamper.hasBegunRun()) {
       beat(own);
     }
+    stamper.finishEntry();
   }
 
   void beat(Feed own) {
@@ -115,7 +137,7 @@ final class Publisher {
         }
       }
     }
-    int kept = listed.size();
+    long firstZone = own.state.lastZoneId + 1;
     for (Name apex : replaced) {
       Listing old = own.catalog.get(apex);
       if (old != null) {
@@ -129,15 +151,13 @@ final class Publisher {
         listed.add(old.mark(++own.state.lastZoneId, epoch, context.replica().time()));
       }
     }
-    own.state.nextZoneId = own.state.lastZoneId + 1;
-    if (listed.size() > kept) {
-      new NumberingLog(context.store())
-          .add(own, Numberings.Batch.of(listed.subList(kept, listed.size())));
-    }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     long number = own.state.beat.number() + 1;
-    byte[] root = own.catalog.rootAfter(change);
+    Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
+    byte[] root = own.timeline.rootWith(own.catalog.rootAfter(change), news);
+    own.timeline.take(
+        news, Math.max(context.replica().time(), own.timeline.heard()), own.state.version + 1);
     heartbeats.take(
         own,
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),

@@ -82,6 +82,7 @@ final class Registry {
   record Orphan(String island, String origin, long session) {}
 
   final Settings settings;
+  final Lineages lineages;
   final Moves moves;
   final Successions successions;
   final HiddenMoves hiddenMoves;
@@ -115,6 +116,7 @@ final class Registry {
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
     hidden = new Choice(settings.hidden);
+    lineages = new Lineages(context.store());
     SortedMap<String, Feed.State> states = new TreeMap<>();
     byte[] prefix = FeedTable.FEEDS.key().toBytes();
     context
@@ -127,7 +129,8 @@ final class Registry {
               states.put(origin, Cbor.decode(value, Feed.State.class));
               return true;
             });
-    states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
+    states.forEach(
+        (origin, state) -> feeds.put(origin, new Feed(context, lineages, origin, state)));
     moves = new Moves(context, this, listener);
     successions = new Successions(context, this, listener);
     hiddenMoves = new HiddenMoves(context, this);
@@ -150,7 +153,7 @@ final class Registry {
   Feed follow(String origin) {
     Feed feed = feeds.get(origin);
     if (feed == null) {
-      feed = new Feed(context, origin, new Feed.State());
+      feed = new Feed(context, lineages, origin, new Feed.State());
       feed.state.restoredAt = settings.restoredAt;
       feed.state.unconfirmed = settings.restoredAt != 0;
       feeds.put(origin, feed);
@@ -343,5 +346,6 @@ final class Registry {
     unsaved.putAll(inEntry);
     unsaved.values().forEach(Feed::flush);
     unsaved.clear();
+    lineages.flush();
   }
 }

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -13,7 +14,6 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +75,7 @@ final class Replicas {
     if (listing != null && holding != null) {
       feed.holdings.put(listing.id(), new Holding(0, holding.awaited(), holding.marksFrom()));
     }
+    feed.state.unproven.remove(apex);
     ZoneInfo info = zone.info();
     context
         .editor()
@@ -202,25 +203,20 @@ final class Replicas {
   }
 
   /**
-   * Notes a fork if a copy has another history at the very version that a partial replica shows.
+   * Ends a zone's wait for the sequence that was shown, which is of another branch. Sequences say
+   * nothing about two sides of a fork, so their serials are compared instead.
    */
-  boolean findsFork(Feed feed, Name apex, Head copied) {
-    Zone zone = context.zone(apex);
-    if (!feed.takes(apex) || zone == null || zone.whole()) {
-      return false;
+  void dropFloor(Feed feed, Name apex) {
+    Listing listing = feed.catalog.get(apex);
+    Holding holding = listing == null ? null : feed.holdings.get(listing.id());
+    if (listing == null || holding == null) {
+      restart(feed, apex);
+      return;
     }
-    Head held = zone.head();
-    int known = Math.min(held.chain().length, copied.chain().length); // a seal has only its start
-    boolean forked =
-        zone.size() > 0
-            && held.epoch() == copied.epoch()
-            && held.sequence() == copied.sequence()
-            && !Arrays.equals(held.chain(), 0, known, copied.chain(), 0, known);
-    if (forked) {
-      feed.state.forkedPartials.add(apex);
-      stopClock(feed, apex);
-    }
-    return forked;
+    long floor = feed.state.restoredAt == 0 ? 0 : listing.sequence();
+    feed.holdings.put(listing.id(), new Holding(floor, holding.awaited(), holding.marksFrom()));
+    context.editor().bar(apex, true);
+    refresh(feed, listing);
   }
 
   /** Whether a copy must wait, as the names that it would replace may be of another history. */
@@ -274,8 +270,14 @@ final class Replicas {
       }
     }
     feed.state.forkedPartials.remove(apex);
+    restart(feed, apex);
+  }
+
+  /** Empties a partial replica, which then takes any sequence. */
+  private void restart(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && !zone.whole() && zone.info().origin().equals(feed.origin)) {
+      Branches.note(feed, apex, Stamp.START);
       Head start = new Head(zone.head().epoch(), 0, new byte[0], new byte[0]);
       // Sequences say nothing about two sides of a fork, so their serials must be compared.
       context
@@ -402,7 +404,10 @@ final class Replicas {
       if (awaited.size() < holding.awaited().size()) {
         feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
       }
-      withheld = (withheld && isUnconfirmed(feed, listing)) || sequence < holding.floor();
+      withheld =
+          (withheld && isUnconfirmed(feed, listing))
+              || sequence < holding.floor()
+              || feed.state.unproven.has(listing.apex());
     }
     ZoneInfo info =
         new ZoneInfo(

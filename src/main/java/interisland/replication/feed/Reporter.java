@@ -111,12 +111,10 @@ final class Reporter {
     }
     if (!state.open) {
       begin(feed, upstream);
-      List<Control.Open> opening = Opening.of(context, feed);
-      testify(feed, upstream, opening.getFirst());
-      opening.stream().skip(1).forEach(open -> send(feed, upstream, state.session, open));
+      Opening.of(context, feed).forEach(open -> send(feed, upstream, state.session, open));
     } else if (state.widened) {
       state.widened = false;
-      testify(feed, upstream, new Control.Widen(state.wanted));
+      send(feed, upstream, state.session, new Control.Widen(state.wanted));
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed));
@@ -215,12 +213,6 @@ final class Reporter {
       }
     }
     return least != Cursor.NONE && feed.state.copiesAsked.add(id) ? least : Cursor.NONE;
-  }
-
-  private void testify(Feed feed, String upstream, Control.Body body) {
-    if (topology.get().isIsland(upstream)) {
-      new Witness(context).send(feed, upstream, body);
-    }
   }
 
   private void send(Feed feed, String island, long session, Control.Body body) {

@@ -192,8 +192,11 @@ final class Serving {
       return true; // we have forgotten the whole zone
     }
     Zone zone = feed.held(position.id());
-    if (zone == null || position.sequence() < context.ledger().oldestSequence(zone.apex())) {
+    if (zone == null) {
       return false;
+    }
+    if (position.sequence() < context.ledger().oldestSequence(zone.apex())) {
+      return position.mode() == Control.Mode.FORKED; // it has found out by the timeline
     }
     if (feed.state.forked.contains(position.id())) {
       return true;

@@ -7,8 +7,6 @@ import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
-import interisland.zone.Zone;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -26,6 +24,7 @@ final class Sessions implements Transport.Reader {
   private final Supplier<Registry> registry;
   private final Serving serving;
   private final Replicas replicas;
+  private final Branches branches;
   private final Inbox inbox;
   private final Handover handover;
   private final Hiding hiding;
@@ -36,6 +35,7 @@ final class Sessions implements Transport.Reader {
       Supplier<Registry> registry,
       Serving serving,
       Replicas replicas,
+      Branches branches,
       Inbox inbox,
       Handover handover,
       Hiding hiding,
@@ -44,6 +44,7 @@ final class Sessions implements Transport.Reader {
     this.registry = registry;
     this.serving = serving;
     this.replicas = replicas;
+    this.branches = branches;
     this.inbox = inbox;
     this.handover = handover;
     this.hiding = hiding;
@@ -158,7 +159,7 @@ final class Sessions implements Transport.Reader {
       case Control.Forked forked -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
-          forked(feed, forked.ids());
+          branches.forked(feed, forked.ids());
         }
       }
       case Control.CarriedHeads carried -> {
@@ -187,13 +188,6 @@ final class Sessions implements Transport.Reader {
         if (feed != null) {
           feed.endSession();
         }
-      }
-      case Control.Compare _, Control.Diverged _ -> {}
-    }
-    if (!control.evidence().isEmpty()) {
-      Feed feed = registry.get().find(origin);
-      if (feed != null) {
-        new Witness(context).weigh(replicas, feed, from, control);
       }
     }
   }
@@ -285,27 +279,6 @@ final class Sessions implements Transport.Reader {
         feed.dropSubscriber(from);
         registry.get().changed(feed.origin);
       }
-    }
-  }
-
-  /** Those behind us are on our side of the fork, and no heartbeat may vouch for them either. */
-  private void forked(Feed feed, List<Long> ids) {
-    List<Long> found = new ArrayList<>();
-    for (long id : ids) {
-      Zone zone = feed.held(id);
-      if (zone != null && feed.state.forked.add(id)) {
-        replicas.stopClock(feed, zone.apex());
-        found.add(id);
-      } else if (zone == null) {
-        feed.endSession(); // a copy of the upstream's side may be on its way
-      }
-    }
-    for (FeedSubscriber subscriber : feed.served()) {
-      serving.fork(
-          feed,
-          subscriber,
-          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList(),
-          true);
     }
   }
 

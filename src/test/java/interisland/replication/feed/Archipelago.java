@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
@@ -35,6 +38,7 @@ import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -211,7 +215,9 @@ final class Archipelago {
       }
       directory = replica.state.add(new Directory(replica.state, CheapCurves.INSTANCE));
       directory.found(federation, List.of(CheapCurves.key(name)));
-      ledger = new StoredLedger(replica.state.store(), replica.state.zones());
+      StoredLedger stored = new StoredLedger(replica.state.store(), replica.state.zones());
+      replica.state.keep(() -> {}, stored::reload);
+      ledger = stored;
       transport = network.join(replica);
       feeds =
           replica.state.add(
@@ -323,6 +329,21 @@ final class Archipelago {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    /** Copies the disk, and returns what starts the island on that copy, under a new leader. */
+    Runnable copyDisk(Path emptyFolder) {
+      Runnable back = replica.snapshot(emptyFolder);
+      Store store = replica.state.store();
+      List<Page.Row> rows = new ArrayList<>();
+      store.scan(new byte[0], new byte[] {-1}, (key, value) -> rows.add(new Page.Row(key, value)));
+      return () -> {
+        Stream.of(Keyspace.values())
+            .forEach(each -> store.deletePrefix(new byte[] {(byte) each.code()}));
+        rows.forEach(row -> store.put(row.key(), row.value()));
+        back.run();
+        replica.state.interrupted();
+      };
     }
 
     /** Becomes what a restore from a backup of this moment would be. */

@@ -23,7 +23,8 @@ class FeedAgendaTest {
     Context context =
         new Context(earth.replica.state, earth.ledger, earth.transport, earth.directory);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
-      feeds.put("o" + i, new Feed(context, "o" + i, new Feed.State()));
+      feeds.put(
+          "o" + i, new Feed(context, new Lineages(context.store()), "o" + i, new Feed.State()));
     }
   }
 

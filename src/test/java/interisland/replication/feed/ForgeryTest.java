@@ -45,6 +45,8 @@ class ForgeryTest {
 
   @BeforeEach
   void fill() {
+    earth.add("other.earth", 0); // so that no change below begins a run, and brings a heartbeat
+    sea.awaitEqual("other.earth", earth, hub, ceres);
     sea.awaitEqual("earth", earth, hub, ceres);
     sea.awaitEqual("hub", hub, ceres);
     sea.network.delayMs = 0;
@@ -128,6 +130,7 @@ class ForgeryTest {
         groups
             .getFirst()
             .seal()
+            .withStamp(earth.feeds.ancestry().ofOwn(Name.of("earth")).changed())
             .check("earth", earth.replica.state.epoch(), new TreeMap<>(Map.of(0, leaf)));
     Zones before = ceres.zones();
     hand(real, new FeedMessage.Segment(groups, other, check).encode());
@@ -160,7 +163,10 @@ class ForgeryTest {
     FeedMessage.Bulletin bulletin = (FeedMessage.Bulletin) FeedMessage.decode(real.body());
     assertThat(bulletin.entries()).hasSize(1);
     Zones before = ceres.zones();
-    hand(real, new FeedMessage.Bulletin(bulletin.beat(), false, List.of(), List.of()).encode());
+    hand(
+        real,
+        new FeedMessage.Bulletin(bulletin.beat(), false, List.of(), List.of(), bulletin.timeline())
+            .encode());
     assertRejectedAndRecovers(before, "not what earth signed");
   }
 
@@ -180,6 +186,7 @@ class ForgeryTest {
             new FeedMessage.CopyEnd(
                 new FeedMessage.Part(end.last().id(), 0, other),
                 end.head(),
+                end.changed(),
                 end.confirmedAt(),
                 true));
     Zones before = ceres.zones();

@@ -177,7 +177,11 @@ class LongListTest {
           }
           byte[] body =
               new FeedMessage.Bulletin(
-                      told.beat(), true, told.entries().subList(0, ZONES), List.of())
+                      told.beat(),
+                      true,
+                      told.entries().subList(0, ZONES),
+                      List.of(),
+                      told.timeline())
                   .encode();
           byte[] bytes =
               new FeedEnvelope("earth", old.session(), old.after(), false, body).encode();

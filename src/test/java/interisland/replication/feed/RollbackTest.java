@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -284,7 +283,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("many-zones-forgotten-behind-a-hub")
   void soItDoesAtAnIslandThatLagsFarBehindItsHub() {
     Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
     Island earth = sea.found("earth");
@@ -305,7 +303,8 @@ class RollbackTest {
     sea.run(260_000);
     sea.network.open = (_, _) -> true;
     sea.run(260_000);
-    assertThat(ceres.zone("late.earth")).as("many-zones-forgotten-behind-a-hub").isNotNull();
+    assertThat(ceres.zone("late.earth")).isNotNull();
+    assertThat(ceres.alarms()).singleElement().asString().contains("forked-history", "late.earth");
   }
 
   @Test

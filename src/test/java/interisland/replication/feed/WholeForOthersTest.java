@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -181,10 +180,10 @@ class WholeForOthersTest {
   }
 
   @Test
-  @KnownBug("hubs-copy-over-a-fork")
   void soIsOneThatAHubHasWhileTheOriginIsSilent(@TempDir Path folder) {
     Head held = subscribeBehindTheHub(true, true, folder);
-    assertThat(ceres.zone("earth").head()).as("hubs-copy-over-a-fork").isEqualTo(held);
+    assertThat(ceres.zone("earth").head()).isEqualTo(held);
+    assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
   /** Gives the head that Ceres had fetched before Earth went back. */
@@ -192,7 +191,7 @@ class WholeForOthersTest {
     Partials behind = ceres.addPartials();
     ceres.replica.entry(() -> HELD.forEach(name -> behind.want(name, Type.A, false)));
     sea.run(70_000);
-    Runnable rollBack = earth.replica.snapshot(folder);
+    Runnable rollBack = earth.copyDisk(folder);
     sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;
     earth.edit("earth");
     sea.run(70_000);
@@ -213,7 +212,7 @@ class WholeForOthersTest {
   }
 
   private void expectForkFromCopy(Path folder, int otherTransactions) {
-    Runnable rollBack = earth.replica.snapshot(folder);
+    Runnable rollBack = earth.copyDisk(folder);
     earth.edit("earth");
     sea.run(70_000);
     Head held = hub.zone("earth").head();

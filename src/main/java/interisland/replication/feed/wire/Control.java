@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A message that steers a session between a subscriber and its upstream. */
-public record Control(String origin, long session, Body body, Evidence evidence) {
+public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
@@ -34,14 +34,9 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int CEDED = 15;
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
-  private static final int COMPARE = 18;
-  private static final int DIVERGED = 19;
+
   private static final int RECALL = 20;
   private static final int RECALLED = 21;
-
-  public Control(String origin, long session, Body body) {
-    this(origin, session, body, Evidence.NONE);
-  }
 
   /** What is said. */
   public sealed interface Body {}
@@ -139,12 +134,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** A serial that is held, and the origin's epoch that made it. */
   public record ToldSerial(long epoch, int serial) {}
-
-  /** Says nothing besides its evidence. */
-  public record Compare() implements Body {}
-
-  /** In no session: the heads in its evidence are not of the sender's history. */
-  public record Diverged() implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   public record Unknown() implements Body {}
@@ -253,10 +242,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
-      case Compare _ -> table.u8(COMPARE);
-      case Diverged _ -> table.u8(DIVERGED);
     }
-    evidence.write(table);
     ByteWriter out = new ByteWriter().text(origin).varint(session);
     Packing.write(out, table);
     return out.toBytes();
@@ -267,7 +253,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
     String origin = in.text();
     long session = in.varint();
     ByteReader table = Packing.read(in);
-    return new Control(origin, session, body(table), Evidence.read(table));
+    return new Control(origin, session, body(table));
   }
 
   private static Body body(ByteReader in) {
@@ -314,8 +300,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case WITHDRAWN -> new Withdrawn(patterns(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
-      case COMPARE -> new Compare();
-      case DIVERGED -> new Diverged();
       default -> new Other();
     };
   }

@@ -48,9 +48,7 @@ public sealed interface FeedMessage {
    * itself is not sent.
    *
    * @param complete whether the entries are the whole list
-   * @param nextZoneId see {@link Feed.State#nextZoneId}. It follows the rest of the table, where
-   *     formats before 4 do not look
-   * @param numberings they come next, unless no zone has come or gone
+   * @param timeline null if the subscriber has the origin's timeline as it is
    * @param ceded see {@link CededListings}. They end the table, if there are any
    */
   record Bulletin(
@@ -58,13 +56,16 @@ public sealed interface FeedMessage {
       boolean complete,
       List<Entry> entries,
       List<Long> delisted,
-      long nextZoneId,
-      Numberings numberings,
+      Timeline.@Nullable News timeline,
       List<Long> ceded)
       implements FeedMessage {
     public Bulletin(
-        SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
-      this(beat, complete, entries, delisted, 0, Numberings.NONE, List.of());
+        SignedHeartbeat beat,
+        boolean complete,
+        List<Entry> entries,
+        List<Long> delisted,
+        Timeline.@Nullable News timeline) {
+      this(beat, complete, entries, delisted, timeline, List.of());
     }
 
     @Override
@@ -83,15 +84,13 @@ public sealed interface FeedMessage {
       }
       table.varint(delisted.size());
       delisted.forEach(id -> ids.write(table, id));
-      if (nextZoneId != 0) {
-        table.varint(nextZoneId);
-        if (!numberings.equals(Numberings.NONE) || !ceded.isEmpty()) {
-          numberings.write(table);
-        }
-        if (!ceded.isEmpty()) {
-          table.varint(ceded.size());
-          ceded.forEach(id -> ids.write(table, id));
-        }
+      table.u8(timeline == null ? 0 : 1);
+      if (timeline != null) {
+        timeline.write(table, beat.time());
+      }
+      if (!ceded.isEmpty()) {
+        table.varint(ceded.size());
+        ceded.forEach(id -> ids.write(table, id));
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -137,8 +136,7 @@ public sealed interface FeedMessage {
           complete,
           entries,
           delisted,
-          table.remaining() > 0 ? table.varint() : 0,
-          table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE,
+          table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
           table.remaining() > 0
               ? Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table))
               : List.of());
@@ -188,6 +186,8 @@ public sealed interface FeedMessage {
   /**
    * Transactions of many zones, encoded together in the order of the runs.
    *
+   * @param groups the stamps of their seals are {@linkplain Stamp#minus relative} to the last
+   *     change of the heartbeat before
    * @param check the origin's {@link Seal#check} of its one seal, or nothing from a forwarder
    */
   record Segment(List<Sealed<Run>> groups, byte[] encoded, byte[] check) implements FeedMessage {
@@ -249,9 +249,10 @@ public sealed interface FeedMessage {
   /**
    * The last part of a full copy, and what the origin states about the copy.
    *
+   * @param changed the zone's last change
    * @param install false if the subscriber has the zone, and wants the copy only to pass on
    */
-  record CopyEnd(Part last, Head head, long confirmedAt, boolean install) {}
+  record CopyEnd(Part last, Head head, Stamp changed, long confirmedAt, boolean install) {}
 
   /** The ends of full copies. Small zones have no other parts, and so travel together. */
   record CopyEnds(List<Sealed<CopyEnd>> groups) implements FeedMessage {
@@ -271,7 +272,7 @@ public sealed interface FeedMessage {
                 .varint(head.sequence())
                 .sized(head.chain())
                 .sized(head.digest());
-            table.varint(end.confirmedAt()).u8(end.install() ? 1 : 0);
+            end.changed().write(table).varint(end.confirmedAt()).u8(end.install() ? 1 : 0);
           });
       return out.toBytes();
     }
@@ -285,6 +286,7 @@ public sealed interface FeedMessage {
                   new CopyEnd(
                       new Part(ids.read(table), table.count(Integer.MAX_VALUE), table.sized()),
                       new Head(table.varint(), table.varint(), table.sized(), table.sized()),
+                      Stamp.read(table),
                       table.varint(),
                       table.u8() == 1)));
     }

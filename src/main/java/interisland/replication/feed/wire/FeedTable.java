@@ -25,7 +25,9 @@ public enum FeedTable {
   LONG_LISTS(16),
   CARRIED_HEADS(17),
   CEDED(18),
-  NUMBERINGS(19);
+  RUNS(40),
+  TIMELINE_TIPS(41),
+  LINEAGES(42);
 
   private final int code;
 

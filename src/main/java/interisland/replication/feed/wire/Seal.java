@@ -23,9 +23,10 @@ import java.util.function.BiConsumer;
  * to check some of them. A forwarder cuts it down to the statements that it passes on.
  *
  * @param size how many statements were signed
+ * @param stamp no change in the heads that it states is later. Each full copy has its own instead
  * @param siblings the hashes of the largest subtrees without a chosen statement, left to right
  */
-public record Seal(int size, List<byte[]> siblings, byte[] signature) {
+public record Seal(int size, Stamp stamp, List<byte[]> siblings, byte[] signature) {
   static final int MAX_SIZE = 1 << 16;
   static final int CHECK_BYTES = 8;
 
@@ -37,7 +38,7 @@ public record Seal(int size, List<byte[]> siblings, byte[] signature) {
       seal.root(leaves, known::put);
       List<byte[]> siblings = new ArrayList<>();
       collect(new Span(0, seal.size()), places, known, siblings);
-      return new Seal(seal.size(), siblings, seal.signature());
+      return new Seal(seal.size(), seal.stamp(), siblings, seal.signature());
     }
 
     private static void collect(
@@ -71,8 +72,10 @@ public record Seal(int size, List<byte[]> siblings, byte[] signature) {
   }
 
   /** States that parts with this hash are the zone at a head, which was current at a time. */
-  public static byte[] copyLeaf(long id, Head head, long confirmedAt, byte[] partsHash) {
-    return Sha256.of(describe(1, id, head).u64(confirmedAt).raw(partsHash).toBytes());
+  public static byte[] copyLeaf(
+      long id, Head head, Stamp changed, long confirmedAt, byte[] partsHash) {
+    return Sha256.of(
+        changed.state(describe(1, id, head).u64(confirmedAt).raw(partsHash)).toBytes());
   }
 
   private static ByteWriter describe(int kind, long id, Head head) {
@@ -81,14 +84,19 @@ public record Seal(int size, List<byte[]> siblings, byte[] signature) {
   }
 
   /** Signs statements as this island. Any thread may call. */
-  public static Seal sign(Context context, long epoch, List<byte[]> statements) {
+  public static Seal sign(Context context, long epoch, Stamp stamp, List<byte[]> statements) {
     SortedMap<Integer, byte[]> leaves = new TreeMap<>();
     statements.forEach(leaf -> leaves.put(leaves.size(), leaf));
-    Seal unsigned = new Seal(leaves.size(), List.of(), new byte[0]);
+    Seal unsigned = new Seal(leaves.size(), stamp, List.of(), new byte[0]);
     return new Seal(
         leaves.size(),
+        stamp,
         List.of(),
         context.sign(unsigned.statement(context.island(), epoch, leaves)));
+  }
+
+  public Seal withStamp(Stamp other) {
+    return new Seal(size, other, siblings, signature);
   }
 
   /** Throws unless the origin signed these statements at these places. */
@@ -118,19 +126,20 @@ public record Seal(int size, List<byte[]> siblings, byte[] signature) {
   }
 
   void write(ByteWriter out) {
-    out.varint(size).sized(signature).varint(siblings.size());
+    stamp.write(out.varint(size)).sized(signature).varint(siblings.size());
     siblings.forEach(out::raw);
   }
 
   static Seal read(ByteReader in) {
     int size = in.count(MAX_SIZE);
+    Stamp stamp = Stamp.read(in);
     byte[] signature = in.sized();
-    return new Seal(size, Packing.list(in, size, () -> in.raw(Sha256.BYTES)), signature);
+    return new Seal(size, stamp, Packing.list(in, size, () -> in.raw(Sha256.BYTES)), signature);
   }
 
   private byte[] statement(String origin, long epoch, SortedMap<Integer, byte[]> leaves) {
     ByteWriter out = new ByteWriter().text("feed seal 1").text(origin).u64(epoch).u32(size);
-    return out.raw(root(leaves, (span, hash) -> {})).toBytes();
+    return stamp.state(out.raw(root(leaves, (span, hash) -> {}))).toBytes();
   }
 
   private byte[] root(SortedMap<Integer, byte[]> leaves, BiConsumer<Span, byte[]> seen) {

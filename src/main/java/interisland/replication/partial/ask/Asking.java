@@ -70,7 +70,7 @@ public final class Asking {
     reader =
         new ReplyReader(
             replica, transport, lists, holdings, expiry, drafts, recovery, leftovers, listener);
-    again = new AskingAgain(replica, transport);
+    again = new AskingAgain(replica, transport, lists);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
     transport.listen(Transport.Channel.REPLY, new Replies());
   }

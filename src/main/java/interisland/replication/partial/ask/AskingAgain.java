@@ -13,6 +13,7 @@ import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.Turn;
+import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,10 @@ final class AskingAgain {
 
   private final StateContext replica;
   private final Transport transport;
+  private final ZoneLists lists;
 
-  AskingAgain(StateContext replica, Transport transport) {
+  AskingAgain(StateContext replica, Transport transport, ZoneLists lists) {
+    this.lists = lists;
     this.replica = replica;
     this.transport = transport;
   }
@@ -128,7 +131,11 @@ final class AskingAgain {
       Turn turn = doubt.afresh() && !doubt.wasWhole() ? Turn.URGENT : Turn.LAST;
       origin.unsent.add(
           new NameRequest(
-              NameRequest.Kind.RESEND, apex, Name.ROOT, turn, Comparison.of(held, doubt.afresh())));
+              NameRequest.Kind.RESEND,
+              apex,
+              Name.ROOT,
+              turn,
+              Comparison.of(held, lists.shown(origin.island, apex, held.epoch()), doubt.afresh())));
     }
   }
 

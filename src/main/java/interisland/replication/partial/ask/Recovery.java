@@ -53,7 +53,7 @@ final class Recovery {
     this.drafts = drafts;
     this.leftovers = leftovers;
     repairs = new Repairs(replica);
-    again = new AskingAgain(replica, transport);
+    again = new AskingAgain(replica, transport, lists);
   }
 
   /** This island was restored, so its names may be older than some that it has shown (P2). */

@@ -81,7 +81,7 @@ final class ReplyReader {
     this.holdings = holdings;
     this.expiry = expiry;
     floors = new Floors(replica.store());
-    again = new AskingAgain(replica, transport);
+    again = new AskingAgain(replica, transport, lists);
     repairs = new Repairs(replica);
     this.drafts = drafts;
     this.recovery = recovery;
@@ -345,8 +345,14 @@ final class ReplyReader {
     }
     drafts.setDigest(apex, draft.digest());
     end(origin, last);
-    if (!behind) {
+    if (behind) {
+      lists.await(origin.island, apex);
+    } else {
+      if (zone.soa() == null && !lists.follows(origin.island, apex, seal.lineage())) {
+        editor.bar(apex, true); // its sequence proves nothing, so the serials must be compared
+      }
       editor.advance(apex, seal.soa(), seal.head());
+      lists.show(origin.island, apex, seal.lineage());
     }
     editor.setInfo(apex, info.withWithheld(behind));
     if (follows && own != ZoneInfo.WITH_REPLIES) {

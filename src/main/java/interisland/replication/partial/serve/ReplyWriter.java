@@ -196,9 +196,12 @@ public final class ReplyWriter {
   private void resend(Name apex, @Nullable Comparison comparison) {
     if (comparison != null) {
       Comparison.Result result =
-          comparison.isForgotten(apex, replica, subscriptions.ledger)
-              ? Comparison.Result.FORKED
-              : comparison.with(finder.own(zones.get(apex)), subscriptions.ledger);
+          comparison.with(
+              apex,
+              finder.own(zones.get(apex)),
+              replica,
+              subscriptions.ledger,
+              subscriptions.lists);
       findings.add(new Finding(apex, result));
       work += WORK_A_COMPARISON;
     }
@@ -529,7 +532,9 @@ public final class ReplyWriter {
     served.confirmedAt = zone.info().credibleAt(replica.time());
     return zone.soa() == null || subscriptions.isHeldBack(zone)
         ? null
-        : served.seal(ReplySection.Seal.of(zone, served.confirmedAt, served.names == 0));
+        : served.seal(
+            ReplySection.Seal.of(
+                zone, subscriptions.lineage(zone), served.confirmedAt, served.names == 0));
   }
 
   private Subscription subscription(Name apex, Name name) {

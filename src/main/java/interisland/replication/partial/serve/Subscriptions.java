@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.wire.Lineage;
 import interisland.replication.partial.serve.Watches.Range;
 import interisland.replication.partial.serve.Watches.State;
 import interisland.replication.partial.serve.Watches.Subscription;
@@ -232,6 +233,11 @@ public final class Subscriptions implements Ledger.Listener {
       }
     }
     return false;
+  }
+
+  /** That of an own zone as it is now. */
+  Lineage lineage(Zone zone) {
+    return lists.lineageOfOwn(zone.apex(), zone.head().epoch());
   }
 
   /** Whether requests for its names must wait, after a restore, a new founding or a move. */

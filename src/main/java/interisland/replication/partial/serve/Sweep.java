@@ -8,6 +8,7 @@ import interisland.base.store.Page;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.wire.Lineage;
 import interisland.replication.partial.serve.Watches.State;
 import interisland.replication.partial.serve.Watches.Subscription;
 import interisland.replication.partial.wire.NameRequest;
@@ -47,6 +48,9 @@ final class Sweep {
   private final long beganAt;
   private @Nullable Zone version;
 
+  /** That of the version. */
+  private Lineage lineage = Lineage.start(0);
+
   /** The next key of the watches, or their end and then the {@link Latecomers}. */
   private byte[] from;
 
@@ -76,6 +80,7 @@ final class Sweep {
     byte[] start = Watches.within(apex, apex).from();
     Sweep sweep = new Sweep(apex, afresh, replica.position(), replica.time(), start);
     sweep.version = zone;
+    sweep.lineage = subscriptions.lineage(requireNonNull(zone));
     subscriber.setSweep(sweep);
   }
 
@@ -151,7 +156,7 @@ final class Sweep {
   private ReplySection.Seal seal(Zone zone) {
     long confirmedAt = zone.info().credibleAt(beganAt);
     return ReplySection.Seal.of(
-        zone, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false);
+        zone, lineage, confirmedAt == ZoneInfo.WITH_ORIGIN ? beganAt : confirmedAt, false);
   }
 
   void apply(

@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.origin.zones.Endings;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * sees no transactions, so it cannot tell for itself.
  *
  * @param check the {@link ReplySection#check} of that version, or 0 if its seal had none
+ * @param changed that version's last change, which outlasts the history
  * @param afresh whether to send every name again, unless the history has forked
  */
-public record Comparison(long epoch, long sequence, long check, boolean afresh) {
+public record Comparison(long epoch, long sequence, long check, Stamp changed, boolean afresh) {
+
   /** The order is part of the link format. */
   public enum Result {
     SAME,
@@ -45,35 +48,42 @@ public record Comparison(long epoch, long sequence, long check, boolean afresh) 
     }
   }
 
-  public static Comparison of(Head held, boolean afresh) {
-    return new Comparison(held.epoch(), held.sequence(), ReplySection.check(held), afresh);
+  public static Comparison of(Head held, Stamp changed, boolean afresh) {
+    return new Comparison(held.epoch(), held.sequence(), ReplySection.check(held), changed, afresh);
   }
 
   static Comparison read(ByteReader in) {
-    return new Comparison(in.varint(), in.varint(), in.u64(), in.u8() != 0);
+    return new Comparison(in.varint(), in.varint(), in.u64(), Stamp.read(in), in.u8() != 0);
   }
 
   void write(ByteWriter out) {
-    out.varint(epoch).varint(sequence).u64(check).u8(afresh ? 1 : 0);
+    changed.write(out.varint(epoch).varint(sequence).u64(check)).u8(afresh ? 1 : 0);
   }
 
-  /** Whether this island showed the zone in its present epoch, and has no trace of it left. */
-  public boolean isForgotten(Name apex, StateContext replica, Ledger ledger) {
-    return epoch == replica.epoch()
-        && replica.zones().snapshot().get(apex) == null
-        && new Endings(replica, ledger).firstSequence(apex) == 0;
-  }
-
-  /** A zone that is gone, has no history or is in another epoch is not a fork. */
-  public Result with(@Nullable Zone own, Ledger ledger) {
-    if (own == null || !own.whole() || own.head().epoch() != epoch) {
+  /**
+   * The origin's answer. The hash chain decides while the history has that version, and otherwise
+   * the timeline. A resolver's zone has no history, and two epochs are never compared.
+   *
+   * @param own null if the zone is gone or hidden
+   */
+  public Result with(
+      Name apex, @Nullable Zone own, StateContext replica, Ledger ledger, ZoneLists lists) {
+    if (own == null) {
+      boolean leftNoTrace =
+          replica.zones().snapshot().get(apex) == null
+              && new Endings(replica, ledger).firstSequence(apex) == 0;
+      return epoch == replica.epoch() && (leftNoTrace || lists.hasForgotten(changed))
+          ? Result.FORKED
+          : Result.SAME;
+    }
+    if (!own.whole() || own.head().epoch() != epoch) {
       return Result.SAME;
     }
     if (sequence > own.head().sequence()) {
       return Result.FORKED;
     }
     if (check == 0 || sequence < ledger.oldestSequence(own.apex())) {
-      return Result.UNKNOWN;
+      return lists.hasForgotten(changed) ? Result.FORKED : Result.UNKNOWN;
     }
     return check == ReplySection.check(ledger.headAt(own.apex(), sequence))
         ? Result.SAME

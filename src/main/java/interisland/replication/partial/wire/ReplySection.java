@@ -8,9 +8,12 @@ import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +36,9 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   private static final int LAST = 8;
   private static final int CHECKED = 16;
   private static final int CHAINED = 32;
+  private static final int STAMPED = 64;
+  private static final int WITH_ORIGIN = 128;
+  private static final int ADDED = 256;
   private static final int ASKED = 0x80;
   private static final int HASH_BYTES = 16;
 
@@ -54,6 +60,8 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
    * @param last no name is subscribed any more, so the origin stops telling of this zone
    * @param digest of the names that the replica must now hold, or null if that is not known
    * @param check the {@link #check} of this version
+   * @param addedIn as in {@link Lineage}
+   * @param changed likewise
    */
   public record Seal(
       Rr soa,
@@ -63,10 +71,12 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
       long confirmedAt,
       boolean last,
       @Nullable Long digest,
-      long check)
+      long check,
+      int addedIn,
+      Stamp changed)
       implements End {
     /** The seal of an own zone as it is. */
-    public static Seal of(Zone zone, long confirmedAt, boolean last) {
+    public static Seal of(Zone zone, Lineage lineage, long confirmedAt, boolean last) {
       Head head = zone.head();
       return new Seal(
           requireNonNull(zone.soa()),
@@ -76,7 +86,9 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
           confirmedAt,
           last,
           null,
-          ReplySection.check(head));
+          ReplySection.check(head),
+          lineage.addedIn(),
+          lineage.changed());
     }
 
     public Head head() {
@@ -84,8 +96,13 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
       return new Head(epoch, sequence, chain, new byte[0]);
     }
 
+    public Lineage lineage() {
+      return new Lineage(epoch, addedIn, changed);
+    }
+
     public Seal withDigest(@Nullable Long sum) {
-      return new Seal(soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum, check);
+      return new Seal(
+          soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum, check, addedIn, changed);
     }
 
     public boolean isBehind(Head head) {
@@ -98,7 +115,7 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
 
   public static ReplySection read(ByteReader in) {
     Name apex = Name.fromWire(in.sized());
-    int flags = in.u8();
+    int flags = in.count(Short.MAX_VALUE);
     List<Item> items = readList(in, () -> readItem(in, apex));
     End end = (flags & GONE) != 0 ? new Gone() : null;
     if ((flags & SEALED) != 0) {
@@ -112,10 +129,12 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
               in.varint(),
               in.varint(),
               in.varint(),
-              in.u64(),
+              (flags & WITH_ORIGIN) != 0 ? ZoneInfo.WITH_ORIGIN : in.u64(),
               (flags & LAST) != 0,
               (flags & CHECKED) != 0 ? in.u64() : null,
-              (flags & CHAINED) != 0 ? in.u64() : 0);
+              (flags & CHAINED) != 0 ? in.u64() : 0,
+              (flags & ADDED) != 0 ? in.u32() : 0,
+              (flags & STAMPED) != 0 ? Stamp.read(in) : Stamp.START);
     }
     return new ReplySection(apex, (flags & FRESH) != 0, items, end);
   }
@@ -129,18 +148,30 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
               SEALED
                   | (seal.last ? LAST : 0)
                   | (seal.digest != null ? CHECKED : 0)
-                  | (seal.check != 0 ? CHAINED : 0);
+                  | (seal.check != 0 ? CHAINED : 0)
+                  | (seal.confirmedAt == ZoneInfo.WITH_ORIGIN ? WITH_ORIGIN : 0)
+                  | (seal.addedIn != 0 ? ADDED : 0)
+                  | (seal.changed.isStart() ? 0 : STAMPED);
         };
-    out.sized(apex.wire()).u8(ending | (fresh ? FRESH : 0)).varint(items.size());
+    out.sized(apex.wire()).varint(ending | (fresh ? FRESH : 0)).varint(items.size());
     items.forEach(item -> writeItem(out, apex, item));
     if (end instanceof Seal seal) {
       writeRecord(out, apex, apex, seal.soa);
-      out.varint(seal.epoch).varint(seal.sequence).varint(seal.staleAfterMs).u64(seal.confirmedAt);
+      out.varint(seal.epoch).varint(seal.sequence).varint(seal.staleAfterMs);
+      if ((ending & WITH_ORIGIN) == 0) {
+        out.u64(seal.confirmedAt);
+      }
       if (seal.digest != null) {
         out.u64(seal.digest);
       }
       if (seal.check != 0) {
         out.u64(seal.check);
+      }
+      if (seal.addedIn != 0) {
+        out.u32(seal.addedIn);
+      }
+      if (!seal.changed.isStart()) {
+        seal.changed.write(out);
       }
     }
   }

@@ -1,7 +1,10 @@
 package interisland.replication.partial.wire;
 
 import interisland.dns.Name;
+import interisland.replication.feed.Ancestry;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.Stamp;
 
 /** What partial replicas need of the feeds, which know each origin's zones. For the state loop. */
 public interface ZoneLists {
@@ -74,8 +77,64 @@ public interface ZoneLists {
     return true;
   }
 
+  /** See {@link Ancestry#ofOwn}. */
+  default Lineage lineageOfOwn(Name apex, long epoch) {
+    return Lineage.start(epoch);
+  }
+
+  /** See {@link Ancestry#hasForgotten}. */
+  default boolean hasForgotten(Stamp change) {
+    return false;
+  }
+
+  /** See {@link Ancestry#shown}. */
+  default Stamp shown(String origin, Name apex, long epoch) {
+    return Stamp.START;
+  }
+
+  /** See {@link Ancestry#follows}. */
+  default boolean follows(String origin, Name apex, Lineage version) {
+    return true;
+  }
+
+  /** See {@link Ancestry#show}. */
+  default void show(String origin, Name apex, Lineage version) {}
+
+  /** See {@link Ancestry#await}. */
+  default void await(String origin, Name apex) {}
+
   static ZoneLists of(Feeds feeds) {
     return new ZoneLists() {
+      @Override
+      public Lineage lineageOfOwn(Name apex, long epoch) {
+        return feeds.ancestry().ofOwn(apex);
+      }
+
+      @Override
+      public boolean hasForgotten(Stamp change) {
+        return feeds.ancestry().hasForgotten(change);
+      }
+
+      @Override
+      public Stamp shown(String origin, Name apex, long epoch) {
+        return feeds.ancestry().shown(origin, apex, epoch);
+      }
+
+      @Override
+      public boolean follows(String origin, Name apex, Lineage version) {
+        return feeds.ancestry().follows(origin, apex, version);
+      }
+
+      @Override
+      public void show(String origin, Name apex, Lineage version) {
+        feeds.ancestry().show(origin, apex, version);
+      }
+
+      @Override
+      public void await(String origin, Name apex) {
+        feeds.ancestry().await(origin, apex);
+      }
+
       @Override
       public boolean isIsland(String name) {
         return feeds.isIsland(name);

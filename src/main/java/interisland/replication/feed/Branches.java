@@ -1,0 +1,199 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Stamp;
+import interisland.replication.feed.wire.Timeline;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Keeps a replica from passing unseen to another branch of its origin's history.
+ *
+ * <p>A transaction proves by its hash chain that it follows the replica. A full copy proves
+ * nothing, so it is shown only once it has reached the version that it replaces, and the {@link
+ * Timeline} puts both on one branch. Until then the zone is <em>unproven</em>, and keeps the stamp
+ * of the version that was shown. It runs only while a command is applied.
+ */
+record Branches(Context context, Replicas replicas, Serving serving) {
+  /** Whether a copy is of another history than the replica, which then waits for an adoption. */
+  boolean findsFork(Feed feed, Listing listing, FeedMessage.CopyEnd copy) {
+    Name apex = listing.apex();
+    long id = listing.id();
+    if (!feed.takes(apex)) {
+      return false;
+    }
+    if (feed.state.forked.contains(id)) {
+      return !feed.state.refills.contains(id);
+    }
+    Zone zone = requireNonNull(context.zone(apex));
+    if (!holdsNames(zone) || feed.state.unproven.has(apex) || !parts(feed, zone, copy)) {
+      return false;
+    }
+    if (feed.held(id) != null) {
+      feed.state.refills.remove(id);
+      forked(feed, List.of(id));
+    } else {
+      feed.state.forkedPartials.add(apex);
+      replicas.stopClock(feed, apex);
+    }
+    return true;
+  }
+
+  private static boolean parts(Feed feed, Zone zone, FeedMessage.CopyEnd copy) {
+    Head held = zone.head();
+    Head copied = copy.head();
+    if (held.epoch() != copied.epoch()) {
+      return false;
+    }
+    if (isComparable(held, copied)) {
+      int known = Math.min(held.chain().length, copied.chain().length);
+      return !Arrays.equals(held.chain(), 0, known, copied.chain(), 0, known);
+    }
+    Stamp shown = feed.lineage(zone.apex()).changed();
+    return copied.sequence() < held.sequence()
+        ? feed.timeline.judge(shown) == Timeline.Verdict.FORGOTTEN
+        : !isOneBranch(feed, shown, copy.changed());
+  }
+
+  /** A reply has only the start of a hash chain, and a copy with no transaction yet has none. */
+  private static boolean isComparable(Head held, Head copied) {
+    return held.sequence() == copied.sequence()
+        && held.chain().length > 0
+        && copied.chain().length > 0;
+  }
+
+  /** Whether a version that was shown and one that has reached its sequence are of one branch. */
+  static boolean isOneBranch(Feed feed, Stamp shown, Stamp reached) {
+    return shown.isStart()
+        || shown.run() == reached.run()
+        || (feed.timeline.judge(shown).isOnBranch() && feed.timeline.judge(reached).isOnBranch());
+  }
+
+  /** Makes a copy the zone, once {@link #findsFork} has passed it. */
+  void install(Feed feed, Listing listing, Ledger.Copy built, FeedMessage.CopyEnd copy) {
+    Name apex = listing.apex();
+    Zone old = requireNonNull(context.zone(apex));
+    Unproven unproven = feed.state.unproven;
+    boolean shown = holdsNames(old) && !unproven.has(apex);
+    if (feed.state.forked.contains(listing.id()) || feed.lineage(apex).changed().isStart()) {
+      unproven.remove(apex);
+    } else if (!shown || copy.head().sequence() < old.head().sequence()) {
+      unproven.add(apex, shown);
+    }
+    boolean waited = unproven.has(apex);
+    replicas.install(feed, listing, built, copy.head(), copy.confirmedAt());
+    advanced(feed, listing, copy.changed());
+    if (waited) {
+      replicas.refresh(feed, listing);
+    }
+  }
+
+  /** After a whole replica has moved on to a version that is no later than this stamp. */
+  void advanced(Feed feed, Listing listing, Stamp stamp) {
+    Name apex = listing.apex();
+    if (feed.state.unproven.has(apex)) {
+      Stamp shown = feed.lineage(apex).changed();
+      Holding holding = requireNonNull(feed.holdings.get(listing.id()));
+      boolean reached = requireNonNull(context.zone(apex)).head().sequence() >= holding.floor();
+      if (reached ? !isOneBranch(feed, shown, stamp) : isForgotten(feed, apex)) {
+        disprove(feed, apex);
+      } else if (reached) {
+        feed.state.unproven.remove(apex);
+      }
+    }
+    if (!feed.state.unproven.has(apex)) {
+      note(feed, apex, stamp);
+    }
+  }
+
+  /** After a heartbeat: ends each wait for a version that the origin turns out to lack. */
+  void review(Feed feed) {
+    for (Name apex : feed.state.unproven.all()) {
+      Zone zone = context.zone(apex);
+      if (zone == null || !zone.info().origin().equals(feed.origin) || !zone.info().behind()) {
+        feed.state.unproven.remove(apex);
+      } else if (isForgotten(feed, apex)) {
+        disprove(feed, apex);
+      }
+    }
+    // No list had these zones, so none can drop them.
+    for (Name apex : List.copyOf(feed.state.forkedPartials)) {
+      if (feed.keepsUnlisted(apex)
+          && !feed.isSetAside(apex)
+          && isForgotten(feed, apex)
+          && feed.timeline.hasRun(feed.lineage(apex).addedIn())) {
+        replicas.remove(feed, apex);
+      }
+    }
+  }
+
+  /**
+   * The version that an unproven zone was to reach is of another branch. If the zone took the place
+   * of names, an operator must hear of that. Otherwise only the serials are left to compare.
+   */
+  private void disprove(Feed feed, Name apex) {
+    Listing listing = feed.catalog.get(apex);
+    if (listing != null
+        && feed.held(listing.id()) != null
+        && feed.state.unproven.hasReplacedNames(apex)) {
+      feed.state.forked.add(listing.id());
+    } else {
+      feed.state.unproven.remove(apex);
+      note(feed, apex, listing == null ? Stamp.START : feed.timeline.last());
+      replicas.dropFloor(feed, apex);
+    }
+  }
+
+  /**
+   * The upstream, or a copy, has shown that these whole replicas have forked. Those behind us are
+   * on our side of the fork, and no heartbeat may vouch for them either.
+   */
+  void forked(Feed feed, List<Long> ids) {
+    List<Long> found = new ArrayList<>();
+    for (long id : ids) {
+      Zone zone = feed.held(id);
+      if (zone != null && feed.state.forked.add(id)) {
+        replicas.stopClock(feed, zone.apex());
+        found.add(id);
+      } else if (zone == null) {
+        feed.endSession(); // a copy of the upstream's side may be on its way
+      }
+    }
+    for (FeedSubscriber subscriber : feed.served()) {
+      serving.fork(
+          feed,
+          subscriber,
+          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList(),
+          true);
+    }
+  }
+
+  /** Whether a whole replica that is leaving the list has a change that its origin lacks. */
+  static boolean hasOwnChanges(Feed feed, Listing leaving) {
+    return feed.held(leaving.id()) != null
+        && !feed.state.unproven.has(leaving.apex())
+        && !feed.timeline.covers(feed.lineage(leaving.apex()).changed());
+  }
+
+  private static boolean isForgotten(Feed feed, Name apex) {
+    return feed.timeline.judge(feed.lineage(apex).changed()) == Timeline.Verdict.FORGOTTEN;
+  }
+
+  static boolean holdsNames(Zone zone) {
+    return zone.soa() != null && zone.size() > 0;
+  }
+
+  static void note(Feed feed, Name apex, Stamp stamp) {
+    feed.lineages.put(feed.origin, apex, new Lineage(feed.epoch(), 0, stamp));
+  }
+}
