@@ -126,6 +126,14 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<Long, Integer> failed = new TreeMap<>();
 
+    /** The stopped zones whose transactions have been asked for again in this session. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Long> retrying = new TreeSet<>();
+
+    /** When a transaction last failed. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long failedAt;
+
     /** Why a transaction last failed. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable String failure;
@@ -324,7 +332,7 @@ final class Feed {
     return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
   }
 
-  /** Whether the zone takes no more transactions until an operator says how to go on. */
+  /** Whether the zone takes transactions only in {@link Retries}. */
   boolean isStopped(long id) {
     return state.failed.getOrDefault(id, 0) >= FAILURES_BEFORE_STOP
         && !state.refills.contains(id)
@@ -402,6 +410,7 @@ final class Feed {
   /** Gives up the session with the upstream. The leader opens another from what is then held. */
   void endSession() {
     state.open = false;
+    state.retrying.clear();
     if (state.parkedBytes > 0) {
       context.store().deletePrefix(FeedTable.PARKED.key(origin).toBytes());
     }

@@ -55,6 +55,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: removes some of an origin's {@link Remnants}. Format 4. */
   record ClearRemnants(String origin) implements FeedCommand {}
 
+  /** The leader's: tries again the transactions at which an origin's zones have stopped. */
+  record RetryStopped(String origin) implements FeedCommand {}
+
   /** The leader's: applies a parked message. */
   record Resume(String origin, SessionStream lane) implements FeedCommand {}
 

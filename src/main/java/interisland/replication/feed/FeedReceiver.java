@@ -188,7 +188,7 @@ final class FeedReceiver {
                 branches.advanced(feed, listing, stamp);
                 feed.state.rejection = null;
 
-                feed.state.failed.remove(run.id());
+                Retries.applied(feed, run.id());
                 replicas.refresh(feed, listing);
               });
     }

@@ -496,6 +496,8 @@ public final class Feeds implements StateModule<FeedCommand> {
       }
       case FeedCommand.ClearRemnants(String origin) ->
           new Remnants(context, replicas).clear(registry().follow(origin));
+      case FeedCommand.RetryStopped(String origin) ->
+          new Retries(context).retry(registry().follow(origin));
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();

@@ -200,10 +200,9 @@ final class Inbox {
       throw e; // our own disk, and not the message
     } catch (RuntimeException e) {
       String reason = reason(feed, e);
-      if (message != null && feed.origin.equals(feed.state.upstream)) {
-        countFailure(feed, message, reason);
+      if (message == null || !new Retries(context).failed(feed, zonesOf(feed, message), reason)) {
+        reject(feed, reason);
       }
-      reject(feed, reason);
     }
   }
 
@@ -218,8 +217,8 @@ final class Inbox {
     return "it could not be applied (the log has the details)";
   }
 
-  /** A transaction that fails each time that the origin itself sends it stops its zone. */
-  private void countFailure(Feed feed, FeedMessage message, String reason) {
+  /** The held zones of which the message has transactions. */
+  private static List<Long> zonesOf(Feed feed, FeedMessage message) {
     Stream<Long> zones =
         switch (message) {
           case FeedMessage.Segment segment ->
@@ -229,9 +228,7 @@ final class Inbox {
           case FeedMessage.Piece piece -> Stream.of(piece.id());
           case FeedMessage.Bulletin _, FeedMessage.Part _, FeedMessage.CopyEnds _ -> Stream.empty();
         };
-    List<Long> held = zones.filter(id -> feed.held(id) != null).toList();
-    held.forEach(id -> feed.state.failed.merge(id, 1, Integer::sum));
-    feed.state.failure = held.isEmpty() ? feed.state.failure : reason;
+    return zones.filter(id -> feed.held(id) != null).toList();
   }
 
   /** Later messages build on the one that failed, so only a new session can go on. */

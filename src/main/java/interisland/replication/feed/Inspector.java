@@ -325,7 +325,7 @@ final class Inspector {
       alarms.put(
           new Key("zone-stopped", feed.origin),
           ("%d zone(s), among them %s, cannot take their next transaction, because %s. They are served as they are and grow stale."
-                  + " Once the cause is mended, run `interisland refill --retry %2$s`. To skip serials instead, run `interisland refill %2$s`")
+                  + " They are tried again unasked, at least once a day. To try at once, run `interisland refill --retry %2$s`. To skip serials instead, run `interisland refill %2$s`")
               .formatted(
                   stopped.size(),
                   feed.catalog.require(stopped.getFirst()).apex(),

@@ -83,6 +83,9 @@ final class Leader {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
         }
+        if (new Retries(context).isDue(feed)) {
+          propose(new FeedCommand.RetryStopped(feed.origin), () -> {});
+        }
         if (feed.state.remnantsDue) {
           propose(new FeedCommand.ClearRemnants(feed.origin), () -> {});
         }

@@ -253,6 +253,20 @@ final class Serving {
     }
   }
 
+  /** Begins or ends the retries of zones that have stopped at the subscriber. */
+  void steer(Feed feed, FeedSubscriber subscriber, Control.Steer steer) {
+    context.spendOnZones(steer.positions().size());
+    for (Control.Position position : steer.positions()) {
+      Cursor cursor = subscriber.cursors.get(position.id());
+      if (cursor != null && cursor.spot().sent() != Cursor.NONE) {
+        long sent = spot(feed, subscriber, position).sent();
+        subscriber.cursors.put(position.id(), cursor.with(cursor.spot().withSent(sent)));
+        feed.touched.add(position.id());
+      }
+    }
+    subscriber.state.generation = feed.nextNumber();
+  }
+
   /** Posts a message that the leader wrote, unless a session has moved since it was planned. */
   void send(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
     SortedMap<String, Long> generations = new TreeMap<>(others);

@@ -136,6 +136,9 @@ final class Sessions implements Transport.Reader {
               from,
               control,
               (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
+      case Control.Steer steer ->
+          withSubscriber(
+              from, control, (feed, subscriber) -> serving.steer(feed, subscriber, steer));
       case Control.Await await ->
           withSubscriber(
               from,

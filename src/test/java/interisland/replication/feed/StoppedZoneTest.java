@@ -8,6 +8,7 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.zone.Head;
@@ -144,6 +145,69 @@ class StoppedZoneTest {
 
     sea.awaitEqual(BAD, earth, hub, mars);
     assertThat(copies).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hub", "mars"})
+  void aStoppedZoneRetriesUnaskedAndItsFailuresEndNoSession(String name) {
+    fill();
+    hub.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.", BAD)));
+    Island island = sea.islands.get(name);
+    List<Name> copies = copiesAt(mars);
+    stopAt(island);
+    // The island is to fail as if the fault were its own, with no sign of damage on the way.
+    sea.network.damage = sea.network.damage.andThen(StoppedZoneTest::withoutTrail)::apply;
+    letPass(2); // it returns to its hub, if it has one
+    sea.network.sent.clear();
+
+    for (int hour = 0; hour < 4; hour++) {
+      earth.edit(BAD);
+      earth.edit("earth.");
+      letPass(1);
+      island.restart();
+    }
+    assertThat(saidBy(island)).noneMatch(Control.Open.class::isInstance);
+    assertThat(saidBy(island))
+        .filteredOn(
+            body ->
+                body instanceof Control.Steer steer
+                    && steer.positions().getFirst().mode() == Control.Mode.APART)
+        .as("retries, whose pauses have grown from 10 minutes to over an hour")
+        .hasSizeBetween(1, 2);
+    assertThat(island.alarms()).anyMatch(alarm -> alarm.startsWith("zone-stopped"));
+    assertThat(island.shows(BAD, before)).isTrue();
+    sea.awaitEqual("earth.", earth, hub, mars);
+
+    sea.network.damage = StoppedZoneTest::withoutTrail;
+    letPass(6);
+    sea.awaitEqual(BAD, earth, hub, mars);
+    assertThat(copies).isEmpty();
+    assertThat(island.alarms()).isEmpty();
+  }
+
+  private void letPass(int hours) {
+    for (int minutes = 0; minutes < 60 * hours; minutes += 5) {
+      sea.skippedMs += 298_000;
+      sea.run(2000);
+    }
+  }
+
+  private static StreamMessage withoutTrail(StreamMessage message) {
+    if (message.channel() != Transport.Channel.DELTA) {
+      return message;
+    }
+    FeedEnvelope old = FeedEnvelope.decode(message.bytes());
+    byte[] bytes =
+        new FeedEnvelope(old.origin(), old.session(), old.after(), old.more(), old.body()).encode();
+    return new StreamMessage(message.from(), message.to(), message.channel(), bytes);
+  }
+
+  private List<Control.Body> saidBy(Island island) {
+    return sea.network.sent.stream()
+        .filter(
+            sent -> sent.from().equals(island.name) && sent.channel() == Transport.Channel.CONTROL)
+        .map(sent -> Control.decode(sent.bytes()).body())
+        .toList();
   }
 
   @Test

@@ -35,6 +35,7 @@ public record Control(String origin, long session, Body body) {
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
 
+  private static final int STEER = 18;
   private static final int RECALL = 20;
   private static final int RECALLED = 21;
 
@@ -59,6 +60,9 @@ public record Control(String origin, long session, Body body) {
   public record Widen(List<ZonePattern> patterns) implements Body {}
 
   public record Acknowledge(List<Progress> zones) implements Body {}
+
+  /** Has these zones sent {@link Mode#APART} from their positions on, or paused again. */
+  public record Steer(List<Position> positions) implements Body {}
 
   /** A parked message waits until this many messages of the lane have come. */
   public record Await(SessionStream lane, long messages) implements Body {}
@@ -209,6 +213,7 @@ public record Control(String origin, long session, Body body) {
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
+      case Steer steer -> writePositions(table.u8(STEER), steer.positions());
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
@@ -270,6 +275,7 @@ public record Control(String origin, long session, Body body) {
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case STEER -> new Steer(positions(in));
       case AWAIT ->
           new Await(
               in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
