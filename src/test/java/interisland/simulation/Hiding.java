@@ -114,7 +114,7 @@ final class Hiding implements Story {
     if (machine == null) {
       return false;
     }
-    boolean hidden = !machine.gateway().island().feeds().status().hidden().isEmpty();
+    boolean hidden = machine.gateway().island().feeds().status().hidden().containsAll(patterns);
     boolean so = wanted ? hidden && (isSurelyHidden() || unansweredOrdersToPublish > 0) : !hidden;
     if (!so) {
       hideOrPublish(machine);

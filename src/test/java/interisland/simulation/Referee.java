@@ -1,6 +1,8 @@
 package interisland.simulation;
 
 import interisland.base.health.Refusal;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -10,6 +12,7 @@ import java.util.function.Supplier;
 final class Referee {
   private final World world;
   private final Consumer<String> log;
+  private Set<Invariant> judged = EnumSet.allOf(Invariant.class);
 
   Referee(World world, Consumer<String> log) {
     this.world = world;
@@ -26,7 +29,15 @@ final class Referee {
     }
   }
 
+  /** For a fault that no island can survive with its other promises. */
+  void judgeOnly(Set<Invariant> invariants) {
+    judged = invariants;
+  }
+
   void fail(Violation violation) {
+    if (!judged.contains(violation.invariant)) {
+      return;
+    }
     world.outside.execute(
         () -> {
           throw violation;

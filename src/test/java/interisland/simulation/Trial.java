@@ -39,6 +39,9 @@ final class Trial {
    */
   private static final int EXTREMES_EVERY = 25;
 
+  /** So many of those seeds end with a {@link Rollback}, once all else has been judged. */
+  private static final int ROLLBACKS = 3;
+
   final Layout layout;
   final World world;
   final Referee referee;
@@ -142,6 +145,11 @@ final class Trial {
       new Convergence(this).await(() -> {});
       agreements.forEach(Agreement::compareStores);
       world.run(0);
+      if (Math.floorMod(seed, EXTREMES_EVERY) >= EXTREMES_EVERY - ROLLBACKS) {
+        new Rollback(this, sideZones).play();
+        agreements.forEach(Agreement::compareStores);
+        world.run(0);
+      }
     } catch (Violation violation) {
       throw violation;
     } catch (RuntimeException | AssertionError e) {
