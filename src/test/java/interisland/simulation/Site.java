@@ -14,6 +14,7 @@ import interisland.federation.Federation;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Restoration;
+import interisland.origin.suffixes.Resume;
 import interisland.ticket.Tickets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,12 +76,28 @@ public final class Site {
     machines.stream().skip(1).forEach(machine -> Founding.foundLike(machine.disk, first));
   }
 
-  /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
+  /** As {@link #restoreClosed}, and resumes every suffix as soon as the island has a leader. */
   Restoration.Outcome restore(Path checkpoint, List<Machine> onto, int leap) {
     return restore(checkpoint, onto, leap, Map.of());
   }
 
   Restoration.Outcome restore(
+      Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
+    Restoration.Outcome outcome = restoreClosed(checkpoint, onto, leap, serials);
+    resume();
+    return outcome;
+  }
+
+  /** Resumes every suffix as soon as the island has a leader. */
+  void resume() {
+    if (!world.runUntil(() -> leader().filter(Machine::serves).isPresent(), 60_000)) {
+      throw new IllegalStateException(name() + " has no leader");
+    }
+    world.await(leader().orElseThrow().gateway().island().state().propose(Resume.ALL));
+  }
+
+  /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
+  Restoration.Outcome restoreClosed(
       Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
     for (Machine machine : machines) {
       machine.kill();

@@ -10,6 +10,11 @@ interface Story {
   /** Does one thing that a client of the story's zones would. */
   void use();
 
+  /** After a restore: repeats the orders that the island may have lost, and says if it has all. */
+  default boolean repeatOrders(Site restored) {
+    return true;
+  }
+
   /** Its clients read what they are waiting for, before it can expire. */
   default void collect() {}
 

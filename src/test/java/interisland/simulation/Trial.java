@@ -49,6 +49,7 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
+  final Resumption resumption;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
@@ -67,12 +68,14 @@ final class Trial {
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
     operator = new Operator(this);
+    resumption = new Resumption(this);
     this.seed = seed;
     bulkLeft = layout.bulky ? 2 : 0;
     for (Site site : world.sites()) {
       Hosts its = new Hosts(site, layout, referee, () -> faults.mostClockErrorMs);
       its.holders.shown = () -> faults.promised(site);
       its.holders.namesMayGo = () -> requests.namesMayGo;
+      its.awaitsResume = () -> resumption.isAwaited(site);
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
       if (seed % 4 == 1) {
@@ -104,8 +107,10 @@ final class Trial {
     histories.saved =
         (site, version) -> {
           hosts(site).answers.saved(version);
+          resumption.saved(site);
           faults.promised(site);
         };
+    histories.awaitsResume = resumption::isAwaited;
     histories.applied =
         (site, zone) -> {
           if (loaded && random.nextInt(8) == 0) {

@@ -223,7 +223,7 @@ final class BulletinReceiver {
       state.offeredEpoch = told.epoch();
       state.unoffered =
           feed.catalog.all().stream()
-              .filter(listing -> list.get(listing.apex()) == null)
+              .filter(listing -> !list.hasZone(listing.apex()))
               .map(Listing::id)
               .toList();
     }

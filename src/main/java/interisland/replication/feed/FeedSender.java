@@ -88,7 +88,7 @@ final class FeedSender {
     if (feed.state.intake != null) {
       return; // the list is not that of any heartbeat
     }
-    if (feed.state.inDoubt) {
+    if (feed.own && context.suffixes().isSilent()) {
       return;
     }
     List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());

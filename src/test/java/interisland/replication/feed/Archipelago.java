@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Jimfs;
@@ -24,6 +23,8 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.Endings;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
@@ -197,6 +198,7 @@ final class Archipelago {
     final LocalReplica replica;
     final Ledger ledger;
     final MemoryTransport transport;
+    final OwnSuffixes suffixes;
     final Feeds feeds;
     final Directory directory;
     long clockErrorMs;
@@ -219,10 +221,9 @@ final class Archipelago {
       replica.state.keep(() -> {}, stored::reload);
       ledger = stored;
       transport = network.join(replica);
-      feeds =
-          replica.state.add(
-              new Feeds(replica.state, ledger, transport, directory, () -> name.getBytes(UTF_8)));
-      replica.state.add(new SerialGuard(replica.state, ledger, feeds::released));
+      suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, directory::federation));
+      feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
+      replica.state.add(new SerialGuard(replica.state, ledger, suffixes::bars, feeds::released));
     }
 
     Partials addPartials() {
@@ -333,6 +334,15 @@ final class Archipelago {
 
     /** Copies the disk, and returns what starts the island on that copy, under a new leader. */
     Runnable copyDisk(Path emptyFolder) {
+      Runnable back = copyMemory(emptyFolder);
+      return () -> {
+        back.run();
+        replica.state.interrupted();
+      };
+    }
+
+    /** The same for a running machine, which then goes on as if nothing had happened. */
+    Runnable copyMemory(Path emptyFolder) {
       Runnable back = replica.snapshot(emptyFolder);
       Store store = replica.state.store();
       List<Page.Row> rows = new ArrayList<>();
@@ -342,16 +352,21 @@ final class Archipelago {
             .forEach(each -> store.deletePrefix(new byte[] {(byte) each.code()}));
         rows.forEach(row -> store.put(row.key(), row.value()));
         back.run();
-        replica.state.interrupted();
       };
     }
 
-    /** Becomes what a restore from a backup of this moment would be. */
+    /** Becomes what a restore from a backup of this moment would be, and is resumed. */
     void restore() {
+      restoreClosed();
+      order(Resume.ALL);
+    }
+
+    void restoreClosed() {
       replica.state.found(replica.state.epoch() + 1, now());
       replica.entry(
           () -> {
             feeds.restoring();
+            suffixes.pause();
             for (Zone zone : replica.state.zones().snapshot().all()) {
               if (zone.info().origin().equals(name)) {
                 create(zone.apex().toString(), 5, Serials.of(zone.soa()) + 1000);

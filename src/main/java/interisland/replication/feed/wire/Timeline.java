@@ -203,7 +203,7 @@ public final class Timeline {
       chain = chainAfter(news);
       int place = shared(news);
       changed |= place < Math.max(size(), news.kept + news.runs.size());
-      for (long parted = size() - 1; parted >= place; parted--) {
+      for (long parted = size() - 1L; parted >= place; parted--) {
         rows.remove(parted);
       }
       for (Run run : news.runs.subList(place - news.kept, news.runs.size())) {
