@@ -126,7 +126,7 @@ final class Feed {
 
     /** The stopped zones whose transactions have been asked for again in this session. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<Long> retrying = new TreeSet<>();
+    NavigableSet<Long> retrying = new TreeSet<>();
 
     /** When a transaction last failed. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)

@@ -3,8 +3,8 @@ zones, one at a time. With the link down, Earth goes back to a copy of its folde
 17 (vouched for), and removes old.earth. Then the link returns.
 Fault: a day later Luna still serves the removed zone, although Earth never forgot it.
 Right: Luna drops it, and keeps only the 17 that Earth forgot. Promise: O11.
-Cause: Numberings.reusedFrom gives 0 after a denial, so every zone that leaves with that list counts
-as forgotten.
+Cause: a list named only the last 16 additions, so every zone that left with it counted as
+forgotten.
 With --control Earth adds and forgets only 3 zones.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import os
