@@ -54,7 +54,12 @@ class TimelineStepTest {
 
       Island island = hub.island();
       Context context =
-          new Context(island.state(), island.ledger(), island.transport(), island.directory(), island.suffixes());
+          new Context(
+              island.state(),
+              island.ledger(),
+              island.transport(),
+              island.directory(),
+              island.suffixes());
       assertThat(rows(hub, FeedTable.SEALS.key("earth").toBytes()))
           .isNotEmpty()
           .allSatisfy(

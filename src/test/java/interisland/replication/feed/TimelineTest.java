@@ -51,7 +51,7 @@ class TimelineTest {
         case 2 -> {
           boolean cut = random.nextBoolean();
           sea.network.open = (_, to) -> !(cut && to.equals("ceres"));
-          earth.clockErrorMs = seed % 2 * (random.nextInt(3) - 1) * 365L * 86_400_000;
+          earth.clockErrorMs = (random.nextInt(3) - 1) * 365L * 86_400_000 * (seed % 2);
           earth.replica.state.interrupted();
         }
         default -> {
