@@ -121,10 +121,11 @@ final class Rollback {
 
   private void await(Supplier<Optional<String>> owed) {
     long end = world.millis() + Convergence.usualMs(world);
-    for (Optional<String> left; (left = owed.get()).isPresent(); world.run(500)) {
+    for (Optional<String> left = owed.get(); left.isPresent(); left = owed.get()) {
       if (world.millis() > end) {
         throw new Violation(Invariant.FORGOTTEN_IS_NOT_REMOVED, left.get());
       }
+      world.run(500);
     }
   }
 }
