@@ -14,6 +14,7 @@ final class Steps {
           new SessionsStep(), //
           new RequestsStep(), //
           new HidingStep(), //
+          new TimelineStep(), //
           new RelayStep());
 
   private Steps() {}
