@@ -1,6 +1,7 @@
 package interisland.node;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.RocksDisk;
 import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
 import interisland.base.udp.CollectorThreads;
@@ -19,12 +20,16 @@ import interisland.node.config.Addresses;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
+import interisland.node.convert.LastRelease;
+import interisland.node.convert.ProgramQuestion;
+import interisland.node.convert.ProgramQuestion.Program;
 import interisland.node.gateway.Gateway;
 import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -34,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class GatewayProcess {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
   private static final int BACKGROUND_THREADS = 2;
+  private static final Duration QUESTION_PAUSE = Duration.ofMillis(100);
 
   private GatewayProcess() {}
 
@@ -51,7 +57,6 @@ public final class GatewayProcess {
     GatewayConfig own = config.gateway().orElseThrow();
     Alarms alarms = new Alarms();
     TlsNetwork peers = new TlsNetwork(own.peer(), own.peerTls(), alarms);
-    Lanes lanes = new Lanes(peers);
     FencePort fencePort = new FencePort(own.peer());
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
@@ -61,6 +66,9 @@ public final class GatewayProcess {
             .filter(member -> member.name().equals(config.node()))
             .findFirst()
             .orElseThrow();
+    RocksDisk disk = Founder.disk(config);
+    ProgramQuestion question = new ProgramQuestion(peers, disk, self, own.members());
+    Lanes lanes = new Lanes(question);
     Gateway gateway =
         new Gateway(
             new Gateway.Identity(
@@ -69,7 +77,7 @@ public final class GatewayProcess {
                 urgentLoop("raft"),
                 urgentLoop("state"),
                 pool("checkpoint"),
-                Founder.disk(config),
+                disk,
                 lanes.forLog(),
                 new SecureRandom(),
                 config.clock(),
@@ -86,7 +94,9 @@ public final class GatewayProcess {
                 Clock.systemUTC(),
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
+    question.speakFor(() -> gateway.cluster().status().identity());
     gateway.start();
+    Thread.ofPlatform().name("question").daemon().start(() -> settle(question, config));
     SettingsWatch settings =
         new SettingsWatch(gateway.island(), () -> gateway.cluster().status().voters(), config);
     var _ =
@@ -132,6 +142,22 @@ public final class GatewayProcess {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** An empty gateway runs the program that its peers run. */
+  private static void settle(ProgramQuestion question, NodeConfig config) {
+    try {
+      Program program;
+      while ((program = question.settle()) == Program.UNKNOWN) {
+        Thread.sleep(QUESTION_PAUSE);
+      }
+      if (program == Program.LAST_RELEASE) {
+        LOG.info("the island has not been switched, so the last 0.4 takes over");
+        LastRelease.handOver("node", config.file().toString());
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
     }
   }
 

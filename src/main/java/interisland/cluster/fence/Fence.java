@@ -97,7 +97,7 @@ public final class Fence implements Views {
    */
   public void join(byte[] secret, String founding) {
     register.join(
-        Sha256.newHmac(secret).doFinal(("fence " + founding).getBytes(StandardCharsets.UTF_8)));
+        Sha256.newHmac(secret).doFinal(("fence 2 " + founding).getBytes(StandardCharsets.UTF_8)));
     loop.execute(() -> register.peers().forEach(this::ping));
   }
 

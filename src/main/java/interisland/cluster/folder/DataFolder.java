@@ -377,10 +377,14 @@ public final class DataFolder {
       fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
       fresh.sync();
     }
-    if (!isEmpty()) {
+    if (isEmpty()) {
+      FormatMark.ensure(disk);
+    } else {
       replacement.keepOld(draft, refill);
     }
     replacement.commit(draft);
+    // Contents of version 0.4 must not get the mark until they have been replaced.
+    FormatMark.ensure(disk);
     if (!refill) {
       unmarkAsCopy();
     }

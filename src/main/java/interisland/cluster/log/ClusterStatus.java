@@ -29,6 +29,11 @@ public record ClusterStatus(
     List<Member> voters,
     List<Peer> peers,
     @JsonIgnore Map<String, List<Alarm>> peerAlarms) {
+  /** The identity of the founding, or 0 if it is not yet known. */
+  public long identity() {
+    return cluster.isEmpty() ? 0 : Long.parseUnsignedLong(cluster, 16);
+  }
+
   /** Whether a node counts in quorums. */
   public enum Condition {
     /** It has not read its folder yet, or its disk has failed. */
@@ -42,7 +47,6 @@ public record ClusterStatus(
    * Another node, as it last described itself.
    *
    * @param silentMs how long ago that was; -1 if never
-   * @param reads the highest format that its version reads; 0 if unknown
    */
   public record Peer(
       Member member,
@@ -50,6 +54,5 @@ public record ClusterStatus(
       long silentMs,
       Condition condition,
       long committed,
-      boolean diskNearlyFull,
-      int reads) {}
+      boolean diskNearlyFull) {}
 }

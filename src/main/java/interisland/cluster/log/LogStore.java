@@ -258,7 +258,7 @@ public final class LogStore implements AutoCloseable {
     return all;
   }
 
-  /** An earlier version noted no owner, but no node has ever counted itself among its peers. */
+  /** A new log has no owner yet, but no node has ever counted itself among its peers. */
   public boolean mayBelongTo(Member member) {
     byte[] owner = store.get(OWNER);
     return owner == null

@@ -79,8 +79,8 @@ public sealed interface Operation {
   }
 
   /**
-   * From format 3: has every node digest one slice of its state. It belongs to no session, so that
-   * even a node whose sessions have gone wrong takes part.
+   * Has every node digest one slice of its state. It belongs to no session, so that even a node
+   * whose sessions have gone wrong takes part.
    *
    * @param turn selects the slice of the zones
    * @param starts the first keys of the store's slices, for the tables that do not start over
@@ -106,7 +106,7 @@ public sealed interface Operation {
     }
   }
 
-  /** From format 4: precedes the first step of a replacement; see {@link ReplaceNotes}. */
+  /** Precedes the first step of a replacement; see {@link ReplaceNotes}. */
   record Replacing(String leaving, Member joining) implements Operation {
     @Override
     public byte[] encode() {

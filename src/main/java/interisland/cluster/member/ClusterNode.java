@@ -18,7 +18,6 @@ import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
-import interisland.cluster.log.Operation;
 import interisland.cluster.log.Operation.Item;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.log.ReplicatedMachine;
@@ -107,7 +106,7 @@ public final class ClusterNode implements ReplicatedLog {
         new FailedEntries(
             self,
             environment,
-            this::giveVerdict,
+            verdict -> toLeader(verdict.encode()),
             () -> environment.raft().execute(() -> started().overruled()));
     Witnesses witnesses =
         new Witnesses(
@@ -274,13 +273,6 @@ public final class ClusterNode implements ReplicatedLog {
 
   private void toLeader(byte[] operation) {
     started().forward(operation);
-  }
-
-  /** The format cannot rise past an entry that fails, so this asks only who is running. */
-  private void giveVerdict(Operation.Verdict verdict) {
-    if (status().peers().stream().noneMatch(peer -> peer.reachable() && peer.reads() == 1)) {
-      toLeader(verdict.encode());
-    }
   }
 
   private CompletableFuture<Object> submit(Item item) {

@@ -9,7 +9,6 @@ import interisland.cluster.apply.ReplaceNotes;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Members;
 import interisland.cluster.log.Operation;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
@@ -249,9 +248,6 @@ final class MemberChanges {
         return "an island has at most " + Members.MAX_VOTERS + " members";
       }
       PeerMessage.Hello hello = peers.running().get(member);
-      if (hello != null && hello.reads() < ReplicatedMachine.NEWEST_FORMAT) {
-        return member.name() + " runs a version too old for this island's data; upgrade it";
-      }
       if (hello == null || hello.committed() < logBase) {
         peers.send(member, new PeerMessage.Behind(logBase));
         return null;

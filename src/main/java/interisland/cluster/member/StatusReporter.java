@@ -8,7 +8,6 @@ import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
@@ -141,7 +140,6 @@ final class StatusReporter {
                 committed,
                 ownVoters,
                 yours,
-                ReplicatedMachine.NEWEST_FORMAT,
                 alarms,
                 leaving,
                 doubt));

@@ -25,8 +25,9 @@ import java.util.stream.Stream;
  */
 public record PeerEnvelope(
     long cluster, Member sender, Incarnation incarnation, PeerMessage message) {
-  private static final int VERSION = 1;
-  private static final Set<String> ZONES = Set.of(StateDigest.MACHINE);
+  /** The first byte. Versions up to 0.4 send 1. */
+  public static final int VERSION = 2;
+
   private static final List<Condition> CONDITIONS =
       List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
 
@@ -40,7 +41,6 @@ public record PeerEnvelope(
           case PeerMessage.Hello hello -> write(out.u8('H'), hello);
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Unheard _ -> out.u8('u');
-          case PeerMessage.Replaying replaying -> out.u8('Y').varint(replaying.applied());
           case PeerMessage.WantEffects want ->
               out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
           case PeerMessage.EffectFrames some ->
@@ -94,15 +94,13 @@ public record PeerEnvelope(
               in.varint(),
               Members.readAll(in),
               Incarnation.read(in),
-              in.remaining() > 0 ? in.u8() : 1,
               alarms(in),
-              in.remaining() > 0 && in.u8() != 0,
+              in.u8() != 0,
               in.remaining() > 0
                   ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
                   : null);
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'u' -> new PeerMessage.Unheard();
-      case 'Y' -> new PeerMessage.Replaying(in.varint());
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
       case 'S' -> new PeerMessage.Shortcut(in.varint());
@@ -118,7 +116,6 @@ public record PeerEnvelope(
       case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> new PeerMessage.Present(in.u64());
-      case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);
       case 'g' -> digest(in.varint(), parts(in), in);
       case 'a' -> new PeerMessage.AskApplied(in.varint());
       case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
@@ -131,7 +128,7 @@ public record PeerEnvelope(
         .u8(bit(hello.leading()))
         .u8(bit(hello.diskNearlyFull()))
         .varint(hello.committed());
-    hello.yours().write(Members.writeAll(out, hello.voters())).u8(hello.reads());
+    hello.yours().write(Members.writeAll(out, hello.voters()));
     write(out, hello.alarms()).u8(bit(hello.leaving()));
     PeerMessage.Doubt doubt = hello.doubt();
     return doubt == null ? out : doubt.slice().write(write(out, doubt.parts()));
@@ -155,7 +152,7 @@ public record PeerEnvelope(
 
   private static List<Alarm> alarms(ByteReader in) {
     List<Alarm> alarms = new ArrayList<>();
-    for (int left = in.remaining() > 0 ? in.count(in.remaining()) : 0; left > 0; left--) {
+    for (int left = in.count(in.remaining()); left > 0; left--) {
       alarms.add(new Alarm(in.text(), in.text(), in.text()));
     }
     return alarms;
@@ -170,11 +167,7 @@ public record PeerEnvelope(
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {
-    if (ZONES.containsAll(digest.copied())) {
-      out.u8('G').varint(digest.position()).u8(digest.copied().size());
-    } else {
       write(out.u8('g').varint(digest.position()), digest.copied());
-    }
     digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
     return out;
   }

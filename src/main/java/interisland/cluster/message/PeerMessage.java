@@ -23,11 +23,8 @@ public sealed interface PeerMessage {
    * Sent to every peer twice a second.
    *
    * @param yours the latest incarnation of the receiver that the sender knows
-   * @param reads the highest format that the sender reads. It and the sender's alarms come last,
-   *     where a version that reads only format 1 neither writes nor looks for them
-   * @param leaving whether the sender waits to leave the log and be refilled. Versions before 0.4
-   *     neither write nor look for it
-   * @param doubt from format 4, while the sender is in a dispute
+   * @param leaving whether the sender waits to leave the log and be refilled
+   * @param doubt while the sender is in a dispute
    */
   record Hello(
       Condition condition,
@@ -36,7 +33,6 @@ public sealed interface PeerMessage {
       long committed,
       List<Member> voters,
       Incarnation yours,
-      int reads,
       List<Alarm> alarms,
       boolean leaving,
       @Nullable Doubt doubt)
@@ -48,11 +44,8 @@ public sealed interface PeerMessage {
   /** The leader's log no longer reaches back to the receiver's: it starts after {@code base}. */
   record Behind(long base) implements PeerMessage {}
 
-  /** From format 4: the leader hears a majority, but not the receiver. Sent with each heartbeat. */
+  /** The leader hears a majority, but not the receiver. Sent with each heartbeat. */
   record Unheard() implements PeerMessage {}
-
-  /** Format 1 only, and not answered. */
-  record Replaying(long applied) implements PeerMessage {}
 
   /**
    * A returning node asks the leader for {@link Effects}. If {@code mayFetch}, the answer may be a
@@ -83,7 +76,7 @@ public sealed interface PeerMessage {
 
   record ChangeRefused(long request, String reason) implements PeerMessage {}
 
-  /** From format 4: asks the leader whether a replacement is noted, and perhaps to note it. */
+  /** Asks the leader whether a replacement is noted, and perhaps to note it. */
   record AskNoted(long request, Operation.Replacing order, boolean begins) implements PeerMessage {}
 
   record Noted(long request, boolean found) implements PeerMessage {}
@@ -93,9 +86,7 @@ public sealed interface PeerMessage {
 
   record Present(long nonce) implements PeerMessage {}
 
-  /**
-   * From format 4: asks to be told once the receiver has applied a position; see {@link Witnesses}.
-   */
+  /** Asks to be told once the receiver has applied a position; see {@link Witnesses}. */
   record AskApplied(long position) implements PeerMessage {}
 
   record HasApplied(long position, long lastSkipped) implements PeerMessage {}
@@ -103,8 +94,7 @@ public sealed interface PeerMessage {
   /**
    * The sender's {@link StateDigest#parts} at an {@link Operation.Compare}.
    *
-   * @param copied the parts that are no second opinion; see {@link Provenance}. Before format 4,
-   *     only the zones can be among them
+   * @param copied the parts that are no second opinion; see {@link Provenance}
    */
   record Digest(long position, Set<String> copied, Map<String, Long> parts)
       implements PeerMessage {}

@@ -243,7 +243,7 @@ public final class Peers {
   private ClusterStatus.Peer status(Member member) {
     Peer peer = known.get(member);
     if (peer == null || peer.hello == null) {
-      return new ClusterStatus.Peer(member, false, -1, Condition.STOPPED, 0, false, 0);
+      return new ClusterStatus.Peer(member, false, -1, Condition.STOPPED, 0, false);
     }
     return new ClusterStatus.Peer(
         member,
@@ -251,8 +251,7 @@ public final class Peers {
         silentMs(peer),
         peer.hello.condition(),
         peer.hello.committed(),
-        peer.hello.diskNearlyFull(),
-        peer.hello.reads());
+        peer.hello.diskNearlyFull());
   }
 
   private long silentMs(Peer peer) {

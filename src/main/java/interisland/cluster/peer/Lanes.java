@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * their own and never wait behind the log's. Nothing arrives until the log listens.
  */
 public final class Lanes {
-  private static final byte JOURNALS = 'T';
+  private static final byte JOURNALS = 'J';
 
   private final PeerNetwork network;
   private volatile Consumer<byte[]> journals = _ -> {};

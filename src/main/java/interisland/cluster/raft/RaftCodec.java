@@ -33,7 +33,7 @@ public final class RaftCodec {
    *
    * @param hint in an append, the last position that the receiver has acknowledged; in a failure,
    *     the sender's commit position; in a success, how far the sender has applied
-   * @param syncMicros in a success, what the sender's syncs take; 0 from an earlier version
+   * @param syncMicros in a success, what the sender's syncs take
    */
   public record Hinted(RaftMessage message, long hint, long syncMicros) {}
 
@@ -134,7 +134,8 @@ public final class RaftCodec {
                   .build();
           default -> throw new MalformedException("an unknown kind of Raft message");
         };
-    return new Hinted(message, hint, in.remaining() > 0 ? in.varint() : 0);
+    long syncMicros = message instanceof AppendEntriesSuccessResponse ? in.varint() : 0;
+    return new Hinted(message, hint, syncMicros);
   }
 
   static AppendEntriesFailureResponse failure(

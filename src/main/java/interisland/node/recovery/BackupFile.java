@@ -4,6 +4,7 @@ import interisland.base.codec.Json;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.cluster.folder.StreamedCheckpoint;
+import interisland.node.convert.LastRelease;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -27,7 +28,11 @@ import tools.jackson.databind.JsonNode;
  * checkpoint's manifest.
  */
 public final class BackupFile {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
+
+  /** The same archive, around a checkpoint of version 0.4 or earlier. */
+  private static final int OLD_FORMAT = 1;
+
   private static final String LABEL = "backup.json";
   private static final String CHECKPOINT = "checkpoint/";
   private static final int MAX_LABEL_BYTES = 16 << 20;
@@ -39,12 +44,12 @@ public final class BackupFile {
    * @param files the size of each file of the checkpoint
    */
   public record Label(
-      int format,
-      String island,
-      long epoch,
-      long position,
-      long takenAt,
-      Map<String, Long> files) {}
+      int format, String island, long epoch, long position, long takenAt, Map<String, Long> files) {
+    /** Whether its checkpoint must be converted. */
+    public boolean isFromBeforeSwitch() {
+      return format == OLD_FORMAT;
+    }
+  }
 
   private interface Sink {
     OutputStream open(String file) throws IOException;
@@ -87,7 +92,22 @@ public final class BackupFile {
     return label;
   }
 
-  /** Writes the checkpoint's files into a folder. */
+  /** Writes the checkpoint into a new folder, in this version's format. */
+  public static Label open(Path backup, Path folder) throws IOException {
+    Label label;
+    try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(backup))) {
+      label = readLabel(backup, zip);
+    } catch (ZipException | EOFException | JacksonException | IllegalArgumentException e) {
+      throw damaged(backup, e);
+    }
+    if (!label.isFromBeforeSwitch()) {
+      return unpack(backup, folder);
+    }
+    LastRelease.convertBackup(backup, label.island(), folder);
+    return label;
+  }
+
+  /** Writes the checkpoint's files into a folder, as they are. */
   public static Label unpack(Path backup, Path folder) throws IOException {
     return read(
         backup,
@@ -137,10 +157,11 @@ public final class BackupFile {
     }
     JsonNode label = Json.MAPPER.readTree(zip.readNBytes(MAX_LABEL_BYTES));
     int format = label.path("format").asInt(0);
-    if (format != FORMAT) {
+    if (format != FORMAT && format != OLD_FORMAT) {
       throw new Refusal(
           Refusal.Reason.INVALID,
-          "%s has format %d, and this version reads format %d".formatted(backup, format, FORMAT));
+          "%s has format %d, and this version reads up to format %d"
+              .formatted(backup, format, FORMAT));
     }
     if (!label.path("files").isObject() || !label.path("island").isString()) {
       throw new ZipException("its label lacks a field");

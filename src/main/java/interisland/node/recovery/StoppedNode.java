@@ -87,7 +87,7 @@ public final class StoppedNode implements AutoCloseable {
     Path unpacked = disk.root().resolve("restoring");
     Folders.delete(unpacked);
     try {
-      BackupFile.Label label = BackupFile.unpack(backup, unpacked);
+      BackupFile.Label label = BackupFile.open(backup, unpacked);
       if (choices.epoch() != null) {
         FoundingNote.write(config, disk, choices.epoch());
       }

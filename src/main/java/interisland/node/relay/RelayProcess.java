@@ -7,6 +7,7 @@ import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
+import interisland.cluster.folder.FormatMark;
 import interisland.dns.access.Access;
 import interisland.dtn.directory.RelayDirectory;
 import interisland.dtn.link.Link;
@@ -57,7 +58,8 @@ public final class RelayProcess {
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
     RocksDisk disk = new RocksDisk(Files.createDirectories(config.data()));
-    Store store = disk.open(config.data().resolve("parcels"));
+    FormatMark.ensure(disk);
+    Store store = disk.open(config.data().resolve("store"));
     ThreadLoop loop = new ThreadLoop("link");
     var node = new Link.Surroundings(loop, config.clock(), new SecureRandom(), alarms, wire);
     var directory =

@@ -4,6 +4,7 @@ import interisland.base.health.Health;
 import interisland.dns.Name;
 import interisland.tools.client.ApiClient;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -65,6 +66,8 @@ final class Commands {
           EmulatorCommand.class,
           RehearseCommand.class);
 
+  private static final Set<String> FOR_ANY_VERSION = Set.of("lookup", "update", "upgrade");
+
   private Commands() {}
 
   static int run(String... arguments) {
@@ -99,7 +102,18 @@ final class Commands {
           parsed.asCommandLineList().getLast(),
           "an argument has bytes that this locale cannot read. Set LC_ALL=C.UTF-8, or in a record write each as \\DDD");
     }
-    return new CommandLine.RunLast().execute(parsed);
+    return asksLastRelease(parsed.asCommandLineList().getLast())
+        ? Main.HAND_OVER
+        : new CommandLine.RunLast().execute(parsed);
+  }
+
+  /** An island that has not been switched has the orders of 0.4, so that program gives them. */
+  private static boolean asksLastRelease(CommandLine command) {
+    return !command.isUsageHelpRequested()
+        && !command.isVersionHelpRequested()
+        && !FOR_ANY_VERSION.contains(command.getCommandName())
+        && command.getMixins().values().stream()
+            .anyMatch(mixin -> mixin instanceof Target target && target.runsLastRelease());
   }
 
   private static int misused(ParameterException mistake, String[] arguments) {

@@ -2,6 +2,7 @@ package interisland.tools.cli;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
+import interisland.node.convert.LastRelease;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -23,6 +24,9 @@ public final class Main {
   static final int UNREACHABLE = 4;
   static final int TROUBLE = 5;
 
+  /** No exit status: the data or the island is of version 0.4, whose program takes the command. */
+  static final int HAND_OVER = -1;
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -32,7 +36,19 @@ public final class Main {
     StandardOutput out = new StandardOutput();
     System.setOut(new PrintStream(out, true, System.out.charset()));
     int status = run(arguments);
+    if (status == HAND_OVER) {
+      status = handOver(arguments);
+    }
     System.exit(out.failure().map(Main::outputLost).orElse(status));
+  }
+
+  private static int handOver(String[] arguments) {
+    try {
+      LastRelease.handOver(arguments);
+    } catch (IOException e) {
+      System.err.println("interisland: cannot run the last 0.4: " + e.getMessage());
+    }
+    return FAILED;
   }
 
   private static int outputLost(IOException cause) {

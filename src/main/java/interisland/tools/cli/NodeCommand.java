@@ -3,6 +3,7 @@ package interisland.tools.cli;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
 import interisland.node.config.NodeConfig;
+import interisland.node.convert.LastRelease;
 import interisland.node.relay.RelayProcess;
 import java.io.IOException;
 import java.net.BindException;
@@ -28,6 +29,9 @@ final class NodeCommand implements Callable<Integer> {
 
   static int run(Path file) throws IOException {
     NodeConfig config = NodeConfig.read(file);
+    if (LastRelease.owns(config.data())) {
+      return Main.HAND_OVER;
+    }
     config
         .unaddressedNeighbours()
         .forEach(name -> LOG.warn("[neighbours] has no address for {}", name));

@@ -2,6 +2,7 @@ package interisland.tools.cli;
 
 import interisland.dns.Name;
 import interisland.node.config.NodeConfig;
+import interisland.node.convert.LastRelease;
 import interisland.node.gateway.Restoration;
 import interisland.node.recovery.StoppedNode;
 import java.nio.file.Path;
@@ -35,6 +36,9 @@ final class SalvageCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     NodeConfig config = NodeConfig.read(file);
+    if (LastRelease.owns(config.data())) {
+      return Main.HAND_OVER;
+    }
     StoppedNode.Choices choices = newEpoch.choices(null);
     try (StoppedNode node = new StoppedNode(config)) {
       output.note("Reading the log in " + config.data());

@@ -1,6 +1,7 @@
 package interisland.tools.cli;
 
 import interisland.node.config.NodeConfig;
+import interisland.node.convert.LastRelease;
 import interisland.node.recovery.StoppedNode;
 import java.nio.file.Path;
 import java.util.Map;
@@ -29,6 +30,9 @@ final class SkipCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     NodeConfig config = NodeConfig.read(file);
+    if (LastRelease.owns(config.data())) {
+      return Main.HAND_OVER;
+    }
     try (StoppedNode node = new StoppedNode(config)) {
       node.skip(position);
     }

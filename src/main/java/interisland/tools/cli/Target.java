@@ -3,12 +3,16 @@ package interisland.tools.cli;
 import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import interisland.node.config.OwnNode;
+import interisland.node.convert.LastRelease;
 import interisland.node.site.Site;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Endpoints;
 import interisland.tools.lab.Lab;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.URI;
@@ -123,6 +127,16 @@ final class Target {
 
   private static boolean isLocal(InetAddress address) throws IOException {
     return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+  }
+
+  /** Whether the first node to reply runs the last 0.4. The command itself reports any failure. */
+  boolean runsLastRelease() {
+    try {
+      List<ApiClient> clients = isWholeLab() ? islands() : List.of(anonymous());
+      return clients.stream().allMatch(client -> client.sendsHeader(LastRelease.HEADER));
+    } catch (IOException | UncheckedIOException | Refusal | MalformedException _) {
+      return false;
+    }
   }
 
   /** Whether the options name a lab but no island of it. */

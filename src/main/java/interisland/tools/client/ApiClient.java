@@ -26,6 +26,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -46,6 +50,8 @@ public final class ApiClient {
 
   /** A paused node accepts connections, so a read must give up on it in good time. */
   private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(2);
 
   /** Gives up on a frozen node after about a minute. */
   private static final Vigil VIGIL = new Vigil(READ_PATIENCE, 5);
@@ -154,6 +160,34 @@ public final class ApiClient {
   /** Whether a URL answers 200. */
   public boolean isReady(URI url) {
     return status(url).equals(OptionalInt.of(HttpURLConnection.HTTP_OK));
+  }
+
+  /** Asks all servers for {@code /healthz} at once, and says if the first reply has this header. */
+  public boolean sendsHeader(String name) {
+    List<Callable<Boolean>> probes = new ArrayList<>();
+    for (URI server : servers) {
+      probes.add(
+          () -> {
+            HttpURLConnection connection = open(server.resolve("/healthz"), PROBE_PATIENCE);
+            try {
+              connection.getResponseCode();
+              return connection.getHeaderField(name) != null;
+            } finally {
+              connection.disconnect();
+            }
+          });
+    }
+    ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    try {
+      return threads.invokeAny(probes);
+    } catch (ExecutionException _) {
+      return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    } finally {
+      threads.shutdown();
+    }
   }
 
   /** Empty if there is no reply. */

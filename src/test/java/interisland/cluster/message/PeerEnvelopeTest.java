@@ -62,7 +62,6 @@ class PeerEnvelopeTest {
               7,
               List.of(MEMBER),
               INCARNATION,
-              2,
               List.of(new Alarm("disk-failed", "a", "why")),
               true,
               new PeerMessage.Doubt(
@@ -72,7 +71,6 @@ class PeerEnvelopeTest {
           new PeerMessage.Offer(
               4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
           new PeerMessage.Chunk(new PeerMessage.Read(1, 2, 3), new byte[] {4}),
-          new PeerMessage.Replaying(5),
           new PeerMessage.WantEffects(5, true),
           new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
           new PeerMessage.Shortcut(6),

@@ -1,5 +1,6 @@
 package interisland.node.gateway;
 
+import interisland.tools.lab.Release;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,8 +36,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens bytes that earlier builds stored. A failure means that a disk format has changed: keep
- * reading the old one, and add a sample of the new with {@code bin/regenerate-formats}.
+ * Opens the backups that earlier builds stored, through the last 0.4 and the converter. {@link
+ * StoredFolderIT} opens their data folders.
  */
 class StoredFormatsTest {
   private static final Name THARSIS = Name.of("tharsis.");
@@ -56,6 +57,7 @@ class StoredFormatsTest {
     "formats-0.1.0.zip, 9438dddb04cdbec10f54f63a3eca23caf865e583f6bca53a35029c7f54c476d2",
     "formats-0.2.0.zip, b0ef984032286dd28f57f492cf06cb1c49b589b89ca8516a0b03f20f87ff02ee",
     "formats-0.3.0.zip, 887e19e22b8a1df0d4043c5e7e714ac40b63102ddbd0fe78ad1a9919488a4eb8",
+    "formats-0.4.0.zip, 2fcf40e03ea8d3f1b38ba3bf7e03ecf31c4d2823f4a49b96dd5a46ceb50b31af",
   })
   void aReleasedSampleNeverChanges(String name, String sha256) {
     assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);
@@ -63,22 +65,19 @@ class StoredFormatsTest {
 
   @ParameterizedTest
   @MethodSource("interisland.node.gateway.Samples#all")
-  void theCheckpointAndTheLogGiveZonesHistoryTicketsAndMessages(Path sample) throws IOException {
+  void theBackupGivesZonesHistoryAndTickets(Path sample) throws IOException {
+    Release.LAST.require();
     Samples.unpack(sample, folder);
-    try (RocksDisk disk = new RocksDisk(folder.resolve("data"))) {
-      Path first = Folders.list(disk.root().resolve("checkpoints")).getLast();
-      open(disk, first, island -> check(island, List.of("checkpoint")));
-      Path replayed = Restoration.salvage("tharsis", disk, Curves.REAL).checkpoint();
-      open(disk, replayed, island -> check(island, List.of("checkpoint", "log")));
-    }
+    checkBackup(folder.resolve("backup"), folder, List.of("checkpoint"));
   }
 
   @ParameterizedTest
   @MethodSource("interisland.node.gateway.Samples#all")
   void theBackupRestoresAlikeOnEveryNodeWithSerialsThatWrap(Path sample) throws IOException {
+    Release.LAST.require();
     Samples.unpack(sample, folder);
     Path checkpoint = folder.resolve("unpacked");
-    BackupFile.Label label = BackupFile.unpack(folder.resolve("backup"), checkpoint);
+    BackupFile.Label label = BackupFile.open(folder.resolve("backup"), checkpoint);
     long epoch = label.takenAt() + 1000;
     Set<Head> heads = new HashSet<>();
     for (String node : List.of("one", "two")) {
@@ -159,6 +158,14 @@ class StoredFormatsTest {
     }
   }
 
+  /** Checks a backup of a sample's Tharsis, whose own zone has had these labels added. */
+  static void checkBackup(Path backup, Path scratch, List<String> added) throws IOException {
+    BackupFile.open(backup, scratch.resolve("opened"));
+    try (RocksDisk disk = new RocksDisk(scratch.resolve("disk"))) {
+      open(disk, scratch.resolve("opened"), island -> check(island, added));
+    }
+  }
+
   private static void check(Island island, List<String> added) {
     assertThat(island.ledger().history(THARSIS, 0, 1 << 20))
         .map(step -> step.delta().adds().getFirst().toString())
@@ -187,8 +194,8 @@ class StoredFormatsTest {
     return requireNonNull(island.state().zones().snapshot().get(apex));
   }
 
-  private void open(RocksDisk disk, Path checkpoint, Consumer<Island> check) {
-    try (Store store = disk.openCopy(checkpoint.resolve("store"), folder.resolve("working"))) {
+  private static void open(RocksDisk disk, Path checkpoint, Consumer<Island> check) {
+    try (Store store = disk.openCopy(checkpoint.resolve("store"), disk.root().resolve("working"))) {
       Island island = Offline.island("tharsis", store, Curves.REAL, 0);
       island.state().restore(checkpoint, 0, VOTERS);
       check.accept(island);

@@ -86,6 +86,11 @@ record Drill(RunningLab lab) implements AutoCloseable {
     return client(node).get("/v1/status").body();
   }
 
+  /** The format that the node's state is in. */
+  int format(String node) throws IOException {
+    return status(node).path("cluster").path("format").asInt();
+  }
+
   String alarms(String node) throws IOException {
     return status(node).path("alarms").toString();
   }

@@ -15,13 +15,17 @@ final class Load implements AutoCloseable {
   private volatile boolean stopping;
 
   Load(Drill drill, List<String> nodes) {
-    done = CompletableFuture.runAsync(() -> run(drill, nodes), Thread.ofPlatform().daemon()::start);
+    this(drill, "earth.", nodes);
   }
 
-  private void run(Drill drill, List<String> nodes) {
+  Load(Drill drill, String zone, List<String> nodes) {
+    done = CompletableFuture.runAsync(() -> run(drill, zone, nodes), Thread.ofPlatform().daemon()::start);
+  }
+
+  private void run(Drill drill, String zone, List<String> nodes) {
     long seen = 0;
     for (int turn = 0; !stopping; turn++) {
-      String name = "load" + turn + ".earth.";
+      String name = "load" + turn + "." + zone;
       try {
         seen = Math.max(seen, drill.add(nodes.get(turn % nodes.size()), name));
         saved.add(name);

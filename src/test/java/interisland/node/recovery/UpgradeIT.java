@@ -5,25 +5,31 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
-/** Islands of each earlier release become islands of this build. */
-class UpgradeIT {
+/** An island of an earlier release takes this package node by node, and is then switched. */
+abstract class UpgradeIT {
   private static final List<String> NODES = List.of("earth-1", "earth-2", "earth-3");
 
-  @ParameterizedTest
-  @EnumSource(Release.class)
-  void nodeByNodeAndBackUntilTheLast(Release release) throws Exception {
+  private final Release release;
+
+  /** Each release has a class of its own, so that they can run side by side. */
+  UpgradeIT(Release release) {
+    this.release = release;
+  }
+
+  @Test
+  void nodeByNodeAndBackUntilTheSwitch() throws Exception {
+    Release.LAST.require();
     Path earlier = release.launcher();
     String scenario = "[islands.earth]\nnodes=3\nsuffixes=['earth.']\nzones=['ZONES/earth.zone']\n";
-    try (Drill drill = new Drill(RunningLab.upWith(earlier, "upgrade", scenario))) {
+    try (Drill drill = new Drill(RunningLab.upWith(earlier, "upgrade-" + release, scenario))) {
       List<String> saved;
       try (Load load = new Load(drill, NODES)) {
         saved = load.saved();
@@ -33,11 +39,18 @@ class UpgradeIT {
         swap(drill, load, "earth-3", earlier);
         swap(drill, load, "earth-1", earlier);
         swap(drill, load, "earth-3", Shell.LAUNCHER);
-        assertThat(format(drill, "earth-2")).isEqualTo(release.format);
+        assertThat(drill.lab().command("upgrade", "--island", "earth-2").status()).isOne();
+        assertThat(drill.format("earth-2")).isEqualTo(release.format());
         swap(drill, load, "earth-1", Shell.LAUNCHER);
         for (String node : NODES) {
-          eventually(() -> assertThat(format(drill, node)).isEqualTo(NEWEST_FORMAT));
-          assertThat(drill.alarms(node)).isEqualTo("[]");
+          eventually(() -> assertThat(drill.format(node)).isEqualTo(Release.LAST.format()));
+        }
+        load.awaitProgress();
+
+        drill.lab().command("upgrade").ok();
+        for (String node : NODES) {
+          eventually(() -> assertThat(drill.format(node)).isEqualTo(NEWEST_FORMAT));
+          eventually(() -> assertThat(drill.alarms(node)).isEqualTo("[]"));
         }
         load.awaitProgress();
 
@@ -59,51 +72,6 @@ class UpgradeIT {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "FORMAT_2, earth-1",
-    "FORMAT_2, tharsis-1",
-    "FORMAT_3, earth-1",
-    "FORMAT_3, tharsis-1"
-  })
-  void whatWaitsForTheLinkArrivesWhicheverIslandIsUpgradedFirst(Release release, String first)
-      throws Exception {
-    Path earlier = release.launcher();
-    try (Drill drill = new Drill(RunningLab.upWith(earlier, "upgrade-pair", Drill.pair(1, 1)))) {
-      drill.await("tharsis-1", "films.library.earth.", "ok");
-      int round = 0;
-      for (String node : List.of(first, first.equals("earth-1") ? "tharsis-1" : "earth-1")) {
-        String label = "round" + ++round;
-        drill.lab().command("lab", "link", "down", "earth", "tharsis").ok();
-        drill.add("earth-1", label + ".earth.");
-        drill.add("earth-1", label + ".library.earth.");
-        drill.add("tharsis-1", label + ".tharsis.");
-        String ticket =
-            drill.lookUp("tharsis-1", label + ".library.earth.").path("ticket").asString();
-        drill.kill(node);
-        drill.lab().restart(node);
-        eventually(() -> assertThat(format(drill, node)).isEqualTo(NEWEST_FORMAT));
-        drill.lab().command("lab", "link", "up", "earth", "tharsis").ok();
-
-        drill.await("tharsis-1", label + ".earth.", "ok");
-        drill.await("earth-1", label + ".tharsis.", "ok");
-        eventually(
-            () ->
-                assertThat(drill.client("tharsis-1").get("/v1/tickets/" + ticket).body().toString())
-                    .contains("10.9.9.9"));
-        long serial = drill.add("earth-1", label + "-later.library.earth.");
-        eventually(
-            () ->
-                assertThat(
-                        drill.lookUp("tharsis-1", "films.library.earth.").path("serial").asLong())
-                    .isEqualTo(serial));
-        for (String each : List.of("earth-1", "tharsis-1")) {
-          eventually(() -> assertThat(drill.alarms(each)).isEqualTo("[]"));
-        }
-      }
-    }
-  }
-
   private static void swap(Drill drill, Load load, String node, Path launcher) throws Exception {
     drill.kill(node);
     load.awaitProgress();
@@ -114,9 +82,5 @@ class UpgradeIT {
       eventually(() -> assertThat(drill.alarms(each)).doesNotContain("gateway-down"));
     }
     load.awaitProgress();
-  }
-
-  private static int format(Drill drill, String node) throws IOException {
-    return drill.status(node).path("cluster").path("format").asInt();
   }
 }

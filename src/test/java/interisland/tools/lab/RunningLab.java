@@ -47,11 +47,25 @@ public final class RunningLab implements AutoCloseable {
 
   /** A lab that another build founds and starts. */
   public static RunningLab upWith(Path launcher, String name, String scenario) throws IOException {
+    return upBy(List.of(launcher), name, scenario);
+  }
+
+  /** A lab that has this package, and runs its last 0.4. */
+  public static RunningLab upUnswitched(String name, String scenario) throws IOException {
+    return upBy(List.of(Shell.LAUNCHER, "last-0.4"), name, scenario);
+  }
+
+  /** The lab that a folder holds. */
+  public static RunningLab in(Path folder) throws IOException {
+    return new RunningLab(Lab.in(folder));
+  }
+
+  private static RunningLab upBy(List<?> program, String name, String scenario) throws IOException {
     Path folder = folder(name);
     Path file =
         Files.writeString(
             folder.resolve("scenario.toml"), scenario.replace("ZONES", ZONES.toString()));
-    Shell.run(launcher, "lab", "up", file, "--dir", folder).ok();
+    Shell.run(program, "lab", "up", file, "--dir", folder).ok();
     return new RunningLab(Lab.in(folder));
   }
 
@@ -134,6 +148,10 @@ public final class RunningLab implements AutoCloseable {
     for (String node : nodes) {
       command("lab", "start", node).ok();
     }
+    awaitAnswering(nodes);
+  }
+
+  public void awaitAnswering(String... nodes) throws IOException {
     for (String node : nodes) {
       URI health = URI.create(endpoints().node(node).http() + "/healthz");
       eventually(

@@ -1,0 +1,40 @@
+package interisland.tools.lab;
+
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.nio.file.Path;
+
+/** An earlier release, which {@code bin/release} builds from the repository's history. */
+public enum Release {
+  FORMAT_1("276fc31", 1),
+  FORMAT_2("9793e0a", 2),
+  FORMAT_3("60910a2", 3),
+  FORMAT_4("c1116320", 4),
+  /** The one that this version hands old data to. */
+  LAST("last-0.4", 4);
+
+  private final String commit;
+  private final int format;
+
+  Release(String commit, int format) {
+    this.commit = commit;
+    this.format = format;
+  }
+
+  /** The highest that it reads. */
+  public int format() {
+    return format;
+  }
+
+  /** Its {@code bin/interisland}. */
+  public Path launcher() {
+    return Path.of(require(), "bin/interisland");
+  }
+
+  /** Builds it if need be, and returns its folder. A copy that lacks the history skips the test. */
+  public String require() {
+    Shell.Result built = Shell.run("bin/release", commit);
+    assumeFalse(built.err().contains("git history lacks"), built.err());
+    return built.ok().strip();
+  }
+}
