@@ -167,7 +167,7 @@ public record PeerEnvelope(
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {
-      write(out.u8('g').varint(digest.position()), digest.copied());
+    write(out.u8('g').varint(digest.position()), digest.copied());
     digest.parts().forEach((part, sum) -> out.text(part).u64(sum));
     return out;
   }

@@ -1,18 +1,17 @@
 package interisland.node.gateway;
 
-import interisland.tools.lab.Release;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Refusal;
-import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
 import interisland.node.recovery.BackupFile;
+import interisland.tools.lab.Release;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;

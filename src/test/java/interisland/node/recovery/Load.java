@@ -19,7 +19,9 @@ final class Load implements AutoCloseable {
   }
 
   Load(Drill drill, String zone, List<String> nodes) {
-    done = CompletableFuture.runAsync(() -> run(drill, zone, nodes), Thread.ofPlatform().daemon()::start);
+    done =
+        CompletableFuture.runAsync(
+            () -> run(drill, zone, nodes), Thread.ofPlatform().daemon()::start);
   }
 
   private void run(Drill drill, String zone, List<String> nodes) {

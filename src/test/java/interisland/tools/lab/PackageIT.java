@@ -1,12 +1,12 @@
 package interisland.tools.lab;
 
-import interisland.base.store.Folders;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.store.Folders;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
