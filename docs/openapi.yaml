@@ -882,6 +882,21 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade:
+    post:
+      summary: Switch the island to the next version, once every member has converted its state on trial
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: The order is in the log. The next version answers the same call with `switched` true.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  switched: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     token:

@@ -11,6 +11,7 @@ import interisland.cluster.peer.TlsNetwork;
 import interisland.cluster.raft.CheckpointPolicy;
 import interisland.cluster.raft.Environment;
 import interisland.cluster.raft.Member;
+import interisland.cluster.raft.Successor;
 import interisland.dtn.link.UdpConvergenceLayer;
 import interisland.external.xfr.SocketDialer;
 import interisland.federation.trust.Curves;
@@ -25,6 +26,7 @@ import interisland.serve.dns.DnsServer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Clock;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -38,7 +40,7 @@ public final class GatewayProcess {
   private GatewayProcess() {}
 
   /** Runs until the process ends. All that it has acknowledged is on disk, so a kill is safe. */
-  public static void run(NodeConfig config) throws IOException {
+  public static void run(NodeConfig config, Optional<Successor> successor) throws IOException {
     // A thread that fails may have left the state half changed. Only a restart from disk is safe.
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, cause) -> {
@@ -86,6 +88,7 @@ public final class GatewayProcess {
                 Clock.systemUTC(),
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
+    successor.ifPresent(gateway.cluster()::switchTo);
     gateway.start();
     SettingsWatch settings =
         new SettingsWatch(gateway.island(), () -> gateway.cluster().status().voters(), config);

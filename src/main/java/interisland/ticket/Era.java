@@ -52,6 +52,18 @@ record Era(long epoch, long number, long openedAt, List<Member> voters, @Nullabl
         epoch, number, openedAt, voters, new Closing(closing.voters, closing.secret, drained));
   }
 
+  /** Still closed, as if no voter had drained it. */
+  Era undrained() {
+    return closing == null
+        ? this
+        : new Era(
+            epoch,
+            number,
+            openedAt,
+            voters,
+            new Closing(closing.voters, closing.secret, List.of()));
+  }
+
   boolean isDrained() {
     return closing != null && closing.drained.size() > voters.size() - majority();
   }

@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.cluster.raft.Member;
+import interisland.cluster.raft.SwitchStage;
 import interisland.cluster.state.Replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,26 @@ final class Eras {
   }
 
   void close(TicketCommand.Close close) {
+    if (SwitchStage.of(replica.store()) != SwitchStage.OPEN) {
+      return;
+    }
     if (era.epoch() != replica.epoch()) {
       open(close.voters(), close.newSecret());
     } else if (era.number() == close.era()) {
       advance(era.closed(close.voters(), close.newSecret()));
+    }
+  }
+
+  /** An era of another epoch, or with no voters, has no journals to drain. */
+  void closeForSwitch(List<Member> voters) {
+    if (SwitchStage.of(replica.store()) != SwitchStage.OPEN) {
+      return;
+    }
+    if (era.epoch() != replica.epoch() || era.voters().isEmpty()) {
+      SwitchStage.FINAL.save(replica.store());
+    } else {
+      SwitchStage.CLOSING.save(replica.store());
+      advance(era.closed(voters, null));
     }
   }
 
@@ -55,10 +72,14 @@ final class Eras {
 
   private void advance(Era next) {
     Era.Closing closing = next.closing();
-    if (closing != null && next.isDrained()) {
+    if (closing == null || !next.isDrained()) {
+      save(next);
+    } else if (SwitchStage.of(replica.store()) == SwitchStage.OPEN) {
       open(closing.voters(), closing.secret());
     } else {
-      save(next);
+      SwitchStage.FINAL.save(replica.store());
+      // The next program's members drain it once more, which opens the next era in the usual way.
+      save(next.undrained());
     }
   }
 

@@ -33,6 +33,12 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   record Close(long era, List<Member> voters, byte @Nullable [] newSecret)
       implements TicketCommand {}
 
+  /**
+   * Orders the island's switch to the next program, if these are still its voters. It closes the
+   * era, and the entry that would open the next is the log's final one.
+   */
+  record CloseForSwitch(List<Member> voters) implements TicketCommand {}
+
   /** A voter's journal takes no more for a closed era, and all that it held is folded. */
   record Drained(long era, Member voter) implements TicketCommand {}
 

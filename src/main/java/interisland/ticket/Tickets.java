@@ -27,6 +27,7 @@ import interisland.zone.lookup.Lookup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -275,6 +276,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       }
       case TicketCommand.Fold fold -> results.addAll(fold(fold));
       case TicketCommand.Close close -> loaded().eras.close(close);
+      case TicketCommand.CloseForSwitch order -> closeForSwitch(order.voters());
       case TicketCommand.Drained drained -> loaded().eras.drained(drained);
       case TicketCommand.Resolve _ -> {
         resolution.resolveSlice();
@@ -295,6 +297,15 @@ public final class Tickets implements StateModule<TicketCommand> {
     book().saveTotals();
     publish(false);
     return results;
+  }
+
+  private void closeForSwitch(List<Member> tried) {
+    if (!Set.copyOf(tried).equals(Set.copyOf(replica.voters()))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the members have changed since the trial; give the order again");
+    }
+    loaded().eras.closeForSwitch(tried);
   }
 
   private void publish(boolean reloaded) {

@@ -3,12 +3,15 @@ package interisland.cluster.raft;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
 import interisland.base.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -31,6 +34,11 @@ final class Applier {
 
     /** The leader's effects after a position are wanted; see {@link Return}. */
     void wantsEffects(long after);
+
+    /** A member has called for a {@link SwitchTrial} at this position. */
+    void trialCalled(Member caller, long position, CompletableFuture<Map<String, Long>> digest);
+
+    void reachedFinalEntry();
 
     /** Applying has stopped, and needs a {@link #load}. */
     void failed(LogStore source, RuntimeException cause);
@@ -67,6 +75,7 @@ final class Applier {
   private volatile @Nullable LogStore newestLog;
   private volatile long committed;
   private volatile long applied;
+  private volatile @Nullable Mark finalEntry;
   private volatile boolean returned;
   private volatile boolean sharesFiles = true;
   private volatile @Nullable Checkpoint newestCheckpoint;
@@ -117,6 +126,28 @@ final class Applier {
 
   long committed() {
     return committed;
+  }
+
+  /** The entry after which none is applied, once the state is there. Any thread may call. */
+  @Nullable Mark finalEntry() {
+    return finalEntry;
+  }
+
+  /** The digest of the whole state at the final entry. Any thread may call. */
+  CompletableFuture<Map<String, Long>> digestFinalState() {
+    return CompletableFuture.completedFuture(true)
+        .thenComposeAsync(
+            _ -> {
+              if (!sound || !state.isFinal()) {
+                throw new Refusal(Refusal.Reason.UNAVAILABLE, "its state is being replaced");
+              }
+              return digestAll();
+            },
+            around.state());
+  }
+
+  private CompletableFuture<Map<String, Long>> digestAll() {
+    return CompletableFuture.supplyAsync(state.beginWholeDigest(), around.background());
   }
 
   /**
@@ -241,6 +272,7 @@ final class Applier {
   }
 
   private void restore(Checkpoint checkpoint) {
+    finalEntry = null;
     witnesses.restoring();
     state.restore(checkpoint);
     state.store().onDamage(this::damaged);
@@ -261,6 +293,7 @@ final class Applier {
 
   private void giveUpState(LogStore source, UncheckedIOException cause) {
     sound = false;
+    finalEntry = null;
     around.raft().execute(() -> listener.failed(source, cause));
   }
 
@@ -323,6 +356,9 @@ final class Applier {
     if (source == null || !sound || awaitingRuling || !source.equals(newestLog)) {
       return;
     }
+    if (stopAtFinalEntry(source)) {
+      return;
+    }
     Return way = returning;
     if (way != null && !isEntryDue(source, way, limit)) {
       return;
@@ -337,11 +373,38 @@ final class Applier {
         return;
       }
     }
+    if (stopAtFinalEntry(source)) {
+      return;
+    }
     if (sound && isCheckpointDue()) {
       guarded(source, this::checkpoint);
     }
     if (applied < committed) {
       wake();
+    }
+  }
+
+  /**
+   * Returns whether the state is at the final entry, where all that is left to do is a checkpoint.
+   * The state may have got there by the log, by effects or by a checkpoint.
+   */
+  private boolean stopAtFinalEntry(LogStore source) {
+    if (sound && finalEntry == null) {
+      guarded(source, this::noteFinalEntry);
+    }
+    if (finalEntry != null && isCheckpointDue()) {
+      guarded(source, this::checkpoint);
+    }
+    return !sound || finalEntry != null;
+  }
+
+  private void noteFinalEntry() {
+    if (state.isFinal()) {
+      finalEntry = state.mark();
+      returning = null;
+      returned = true;
+      proposer.giveUp(Proposer.SWITCHING);
+      around.raft().execute(listener::reachedFinalEntry);
     }
   }
 
@@ -407,6 +470,11 @@ final class Applier {
     witnesses.applied();
     if (returned) {
       comparer.applied(state, outcome);
+      if (outcome instanceof ReplicatedState.Applied(Operation.Batch batch, _)
+          && batch.items().stream().anyMatch(Operation.Item::callsForTrial)) {
+        CompletableFuture<Map<String, Long>> digest = digestAll();
+        around.raft().execute(() -> listener.trialCalled(batch.member(), entry.position(), digest));
+      }
       proposer.applied(outcome, state.mark());
     }
   }

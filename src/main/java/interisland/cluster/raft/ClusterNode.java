@@ -30,6 +30,7 @@ public final class ClusterNode implements ReplicatedLog {
   private final long seed;
   private volatile @Nullable Participant participant;
   private SideJournal sideJournal = SideJournal.NONE;
+  private @Nullable Successor successor;
   private LongConsumer withholder = _ -> {};
   private Runnable stranded = () -> {};
 
@@ -63,6 +64,11 @@ public final class ClusterNode implements ReplicatedLog {
               @Override
               public boolean isHalted() {
                 return started().isHalted();
+              }
+
+              @Override
+              public boolean isFinal() {
+                return started().applier().finalEntry() != null;
               }
             });
   }
@@ -112,6 +118,7 @@ public final class ClusterNode implements ReplicatedLog {
                     data, around, policy, state, proposer, failures, comparer, witnesses, listener),
             shownVoters,
             sideJournal,
+            successor,
             withholder,
             stranded,
             machine::format,
@@ -126,6 +133,26 @@ public final class ClusterNode implements ReplicatedLog {
    */
   public CompletableFuture<Long> joined() {
     return proposer.joined().copy();
+  }
+
+  /** Names the program that this node can switch to. Call it before the start. */
+  public void switchTo(Successor next) {
+    successor = next;
+  }
+
+  /** What keeps the island from its switch, or null if this node has no successor. */
+  public @Nullable String switchAwaits() {
+    return successor == null ? null : started().switchAwaits();
+  }
+
+  /**
+   * Has every member convert a checkpoint on trial, and gives the voters that passed. Gives none if
+   * the switch has been ordered already.
+   */
+  public CompletableFuture<List<Member>> trySwitch() {
+    return onStateLoop(
+        CompletableFuture.completedFuture(true)
+            .thenComposeAsync(_ -> started().trySwitch(), around.raft()));
   }
 
   /** Call it before the start. */
@@ -191,7 +218,7 @@ public final class ClusterNode implements ReplicatedLog {
         || !part.status().voters().contains(self)) {
       return Role.CATCHING_UP;
     }
-    return part.leads() ? Role.LEADER : Role.FOLLOWER;
+    return part.leads() && part.applier().finalEntry() == null ? Role.LEADER : Role.FOLLOWER;
   }
 
   @Override

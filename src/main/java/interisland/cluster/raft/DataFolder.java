@@ -1,6 +1,7 @@
 package interisland.cluster.raft;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Store;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,10 @@ final class DataFolder {
   static DataFolder ofStopped(Disk disk) {
     DataFolder data = new DataFolder(disk);
     data.finishReplacing();
+    if (data.isSuccessors()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT, disk.root() + " has been switched to a later version");
+    }
     return data;
   }
 
@@ -363,8 +369,37 @@ final class DataFolder {
   }
 
   private Checkpoint replace(Checkpoint sealed, long nonce, boolean refill) {
-    takeNextLog();
+    return replace(newScratch("next"), sealed, nonce, refill);
+  }
+
+  /** Whether the folder has been given to the {@link Successor}. */
+  boolean isSuccessors() {
+    return Files.exists(Successor.mark(disk.root()));
+  }
+
+  /**
+   * In one step, sets aside what the folder holds, and gives it to the {@link Successor}: with a
+   * converted checkpoint and a log that follows it, or else empty.
+   */
+  void handOver(@Nullable Checkpoint converted, String mark, long nonce) {
     Path draft = newScratch("next");
+    try {
+      disk.sync(Files.writeString(Successor.mark(draft), mark));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (converted != null) {
+      var _ = replace(draft, converted, nonce, true);
+    } else if (isEmpty()) {
+      replacement.commit(draft);
+    } else {
+      takeNextLog();
+      clear(draft);
+    }
+  }
+
+  private Checkpoint replace(Path draft, Checkpoint sealed, long nonce, boolean refill) {
+    takeNextLog();
     Path first = moveInto(Replacement.within(draft, checkpoints), sealed);
     try (LogStore fresh = new LogStore(disk.open(Replacement.within(draft, log)))) {
       fresh.begin(sealed.manifest().mark(), nonce);
@@ -383,7 +418,10 @@ final class DataFolder {
 
   /** Sets aside what the folder holds, and leaves it empty. */
   void clear() {
-    Path draft = newScratch("next");
+    clear(newScratch("next"));
+  }
+
+  private void clear(Path draft) {
     List.of(log, checkpoints).forEach(part -> Folders.create(Replacement.within(draft, part)));
     replacement.keepOld(draft, false);
     replacement.commit(draft);

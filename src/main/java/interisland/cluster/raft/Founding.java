@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +163,22 @@ public final class Founding {
   /** Checks every file of a checkpoint, such as a backup, and returns its position in the log. */
   public static long verify(Path checkpoint) {
     return sound(checkpoint).position();
+  }
+
+  /**
+   * Writes a checkpoint's state again, into a new folder and at the same place in the same log. The
+   * contents get its store to amend, and write all the machine's files.
+   */
+  public static void rewrite(
+      Disk disk, Path checkpoint, Path folder, BiConsumer<Store, List<Member>> contents) {
+    Checkpoint from = sound(checkpoint);
+    Manifest old = from.manifest();
+    Folders.create(folder);
+    try (Store store = disk.openCopy(from.store(), new DataFolder(disk).newScratch("state"))) {
+      contents.accept(store, old.mark().voters());
+      store.saveTo(folder.resolve(Checkpoint.STORE));
+    }
+    var _ = Checkpoint.seal(disk, folder, old.cluster(), old.mark(), null, disk::checkTable);
   }
 
   private static Path write(

@@ -219,10 +219,17 @@ final class MemberChanges {
   /** On the leader: makes a change, or tells the asker why it is not safe. */
   void asked(Member asker, PeerMessage.Change change, RaftDriver raft, long logBase) {
     String reason = decide(asker, change, raft, logBase);
-    if (reason != null && asker.equals(self)) {
-      refused(new PeerMessage.ChangeRefused(change.request(), reason));
-    } else if (reason != null) {
-      peers.send(asker, new PeerMessage.ChangeRefused(change.request(), reason));
+    if (reason != null) {
+      refuse(asker, change.request(), reason);
+    }
+  }
+
+  /** On the leader: turns a change down. */
+  void refuse(Member asker, long request, String reason) {
+    if (asker.equals(self)) {
+      refused(new PeerMessage.ChangeRefused(request, reason));
+    } else {
+      peers.send(asker, new PeerMessage.ChangeRefused(request, reason));
     }
   }
 

@@ -29,6 +29,15 @@ enum NodeAlarm {
   ENTRY_SKIPPED(
       "entry-skipped",
       "the island gave up log entry %s, which changed nothing. This is a bug: keep the node's log, and report it"),
+  SWITCH_FAILED(
+      "upgrade-failed",
+      "it cannot convert its state (%s), and tries again every few seconds. Mend that. If a majority of the members has switched, you may empty its data folder instead"),
+  FOREIGN_SUCCESSOR(
+      "foreign-cluster",
+      "a peer runs a later version, and was founded apart from this node; empty the data folder of whichever node is wrong"),
+  NO_SUCCESSOR(
+      "upgrade-failed",
+      "its island switches to a later version, which this machine lacks. Install that package, and restart the node"),
   NOT_A_MEMBER("not-a-member", "its island has no member of this name at %s; add it, or stop it"),
   PEER_PROTOCOL("peer-protocol", "a peer's message cannot be read: %s");
 

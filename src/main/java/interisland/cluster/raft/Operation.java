@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** What a log entry holds. The first byte of its encoding is its kind. */
@@ -132,6 +133,10 @@ sealed interface Operation {
       COMMAND,
       PART,
       BARRIER
+    }
+
+    boolean callsForTrial() {
+      return kind == Kind.BARRIER && Arrays.equals(bytes, SwitchTrial.MARK);
     }
   }
 

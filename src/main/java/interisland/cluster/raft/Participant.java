@@ -10,6 +10,7 @@ import interisland.base.store.UnwritableException;
 import interisland.cluster.raft.ClusterStatus.Condition;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -33,13 +34,14 @@ import org.slf4j.LoggerFactory;
  * RUNNING    -> RECOVERING  its state is not the majority's, or is damaged for a second time
  * RUNNING    -> STOPPED     the disk failed; tried again once it has room
  * RECOVERING -> RUNNING     a fresh checkpoint has replaced the folder
+ * any        -> (ended)     the folder has gone to the next program; see {@link Switch}
  * </pre>
  *
  * A fresh checkpoint follows an entry that was proposed after this node fell silent. A majority
  * committed that entry without it, so the checkpoint holds all that it may have acknowledged, and
  * no vote that it has forgotten can still elect a leader who lacks any of that.
  */
-final class Participant implements RaftDriver.Owner, Applier.Listener {
+final class Participant implements RaftDriver.Owner, Applier.Listener, Switch.Owner {
   private static final int TICK_MS = 500;
 
   private static final int RETRY_TICKS = 4;
@@ -79,6 +81,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final Alarms alarms;
   private final IntSupplier format;
 
+  /** All null on a node that has no next program. */
+  private final @Nullable Successor successor;
+
+  private final @Nullable SwitchTrial trial;
+  private final @Nullable Switch switching;
+
   private volatile Condition condition = Condition.STOPPED;
   private volatile long leadsFrom = Long.MAX_VALUE;
   private volatile long appliedByMajority;
@@ -117,6 +125,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       BiFunction<Comparer, Applier.Listener, Applier> applier,
       Supplier<CompletableFuture<List<Member>>> shownVoters,
       SideJournal sideJournal,
+      @Nullable Successor successor,
       LongConsumer withholder,
       Runnable stranded,
       IntSupplier format,
@@ -139,7 +148,18 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         new MemberChanges(self, peers, around.raft(), random, this::toLeader, shownVoters, format);
     catchUp =
         new CatchUp(data, around, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
-    standing = new StatusReporter(self, around, peers, shelf);
+    standing =
+        new StatusReporter(
+            self,
+            around,
+            peers,
+            shelf,
+            successor == null ? ReplicatedMachine.NEWEST_FORMAT : Successor.FORMAT);
+    this.successor = successor;
+    Conversions conversions =
+        successor == null ? null : new Conversions(data, around, successor, random);
+    trial = conversions == null ? null : new SwitchTrial(self, around, peers, shelf, conversions);
+    switching = conversions == null ? null : new Switch(self, around, peers, conversions, this);
     alarms = around.alarms();
     provenance = new Provenance(data, format);
     comparer =
@@ -155,7 +175,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   /** Any thread may call this and the next seven. */
-  Condition condition() {
+  @Override
+  public Condition condition() {
     return condition;
   }
 
@@ -197,7 +218,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void start() {
     guarded(data::clearScratch);
-    new PeerInbox(self, around, peers, this::guarded, this::handle).listen(this::hungUp);
+    new PeerInbox(self, around, peers, this::guarded, this::handle, this::peerSwitched)
+        .listen(this::hungUp);
     guarded(this::tick);
     around.raft().repeat(TICK_MS, () -> guarded(this::tick));
   }
@@ -249,9 +271,113 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
               if (condition != Condition.RUNNING) {
                 throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log");
               }
-              applier.requestCheckpoint((Long) position);
-              return shelf.pinAtLeast((Long) position);
+              return checkpoint((Long) position);
             });
+  }
+
+  @Override
+  public CompletableFuture<PinnedCheckpoint> checkpoint(long position) {
+    applier.requestCheckpoint(position);
+    return shelf.pinAtLeast(position);
+  }
+
+  /** Any thread may call. */
+  String switchAwaits() {
+    return applier.finalEntry() == null
+        ? SwitchReadiness.awaited(self, status())
+        : SwitchReadiness.UNDER_WAY;
+  }
+
+  CompletableFuture<List<Member>> trySwitch() {
+    if (trial == null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          self.name() + " has no later version to switch to; install its package first");
+    }
+    if (condition != Condition.RUNNING) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+    }
+    if (isSwitchOrdered()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    SwitchReadiness.require(self, status());
+    return trial.call(
+        status().voters(),
+        () -> proposer.submit(new Operation.Item(Operation.Item.Kind.BARRIER, SwitchTrial.MARK)));
+  }
+
+  private boolean isSwitchOrdered() {
+    return applier.applied() > 0 && SwitchStage.of(applier.store()) != SwitchStage.OPEN;
+  }
+
+  @Override
+  public void trialCalled(
+      Member caller, long position, CompletableFuture<Map<String, Long>> digest) {
+    if (trial != null && condition == Condition.RUNNING) {
+      trial.begin(caller, position, digest, this::checkpoint);
+    }
+  }
+
+  @Override
+  public void reachedFinalEntry() {
+    if (switching == null) {
+      NodeAlarm.NO_SUCCESSOR.raise(alarms, self, null);
+    } else {
+      guarded(switching::advance);
+    }
+  }
+
+  private void peerSwitched(Switched answer) {
+    if (switching == null) {
+      NodeAlarm.NO_SUCCESSOR.report(alarms, self, null);
+    } else {
+      switching.heard(answer);
+    }
+  }
+
+  @Override
+  public boolean isAstray() {
+    return astray != null;
+  }
+
+  @Override
+  public @Nullable Mark finalEntry() {
+    return applier.finalEntry();
+  }
+
+  @Override
+  public long checkpointed() {
+    return shelf.position();
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> digest() {
+    return applier.digestFinalState();
+  }
+
+  @Override
+  public void agreed(long position) {
+    // A node that has restarted can open no session now, and needs none to know the newest view.
+    around.state().execute(() -> proposer.joined().complete(position));
+  }
+
+  @Override
+  public void handOver(@Nullable Checkpoint converted, String mark) {
+    guarded(
+        () -> {
+          stop(Condition.STOPPED);
+          data.handOver(converted, mark, random.nextLong());
+          leaveToSuccessor();
+        });
+  }
+
+  private void leaveToSuccessor() {
+    if (successor == null) {
+      NodeAlarm.NO_SUCCESSOR.raise(alarms, self, null);
+    } else {
+      closed = true;
+      successor.takeOver();
+    }
   }
 
   @Override
@@ -455,6 +581,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (objections != null) {
       objections.look(around.raft().nanos());
     }
+    if (trial != null && switching != null) {
+      trial.tick();
+      switching.tick();
+    }
+    if (closed) {
+      return;
+    }
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
       applier.onReturn(Return::tick);
@@ -519,6 +652,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
     data.checkWritable();
     data.finishReplacing();
+    if (data.isSuccessors()) {
+      leaveToSuccessor();
+      return;
+    }
     DataFolder.Contents contents;
     try {
       if (data.isEmpty()) {
@@ -667,6 +804,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
       case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
+      case PeerMessage.Progress progress when trial != null && progress.trial() ->
+          trial.heard(from, progress);
+      case PeerMessage.Progress progress when switching != null -> switching.heard(from, progress);
       case PeerMessage.AskApplied ask ->
           around.state().execute(() -> applier.witnesses().heard(from, ask));
       case PeerMessage.HasApplied reply ->
@@ -702,6 +842,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Digest digest -> comparer.heard(from, digest);
       case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
       case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
+      case PeerMessage.Change change when driver.isLeader() && isSwitchOrdered() ->
+          changes.refuse(from, change.request(), Proposer.SWITCHING);
       case PeerMessage.AskNoted ask when leads() ->
           changes.asked(from, ask, driver, applier.store());
       case PeerMessage.Change change when driver.isLeader() ->

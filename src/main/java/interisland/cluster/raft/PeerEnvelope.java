@@ -59,6 +59,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
           case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
           case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
           case PeerMessage.Digest digest -> write(out, digest);
+          case PeerMessage.Progress progress -> write(out.u8('z'), progress);
           case PeerMessage.AskApplied ask -> out.u8('a').varint(ask.position());
           case PeerMessage.HasApplied reply ->
               out.u8('h').varint(reply.position()).varint(reply.lastSkipped());
@@ -114,6 +115,7 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       case 'P' -> new PeerMessage.Present(in.u64());
       case 'G' -> digest(in.varint(), in.u8() != 0 ? ZONES : Set.of(), in);
       case 'g' -> digest(in.varint(), parts(in), in);
+      case 'z' -> progress(in);
       case 'a' -> new PeerMessage.AskApplied(in.varint());
       case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
       default -> throw new MalformedException("an unknown kind of peer message");
@@ -179,6 +181,30 @@ record PeerEnvelope(long cluster, Member sender, Incarnation incarnation, PeerMe
       digest.parts().put(in.text(), in.u64());
     }
     return digest;
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Progress progress) {
+    out.u8(bit(progress.trial()))
+        .varint(progress.position())
+        .u8(PeerMessage.Progress.STEPS.indexOf(progress.step()))
+        .text(progress.failure());
+    new TreeMap<>(progress.digest()).forEach((part, sum) -> out.text(part).u64(sum));
+    return out;
+  }
+
+  private static PeerMessage.Progress progress(ByteReader in) {
+    List<PeerMessage.Progress.Step> steps = PeerMessage.Progress.STEPS;
+    PeerMessage.Progress progress =
+        new PeerMessage.Progress(
+            in.u8() != 0,
+            in.varint(),
+            steps.get(in.count(steps.size() - 1)),
+            new TreeMap<>(),
+            in.text());
+    while (in.remaining() > 0) {
+      progress.digest().put(in.text(), in.u64());
+    }
+    return progress;
   }
 
   static int bit(boolean value) {

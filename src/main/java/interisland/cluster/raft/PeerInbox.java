@@ -17,6 +17,7 @@ final class PeerInbox {
   private final Peers peers;
   private final Consumer<Runnable> guard;
   private final BiConsumer<Member, PeerMessage> handler;
+  private final Consumer<Switched> switched;
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** {@code guard} runs each delivery, unless the node has closed. */
@@ -25,7 +26,9 @@ final class PeerInbox {
       Environment around,
       Peers peers,
       Consumer<Runnable> guard,
-      BiConsumer<Member, PeerMessage> handler) {
+      BiConsumer<Member, PeerMessage> handler,
+      Consumer<Switched> switched) {
+    this.switched = switched;
     this.self = self;
     this.around = around;
     this.peers = peers;
@@ -53,6 +56,10 @@ final class PeerInbox {
 
   private void deliver(byte[] bytes, BiConsumer<Member, PeerMessage> taker) {
     try {
+      if (Switched.isOne(bytes)) {
+        switched.accept(Switched.decode(bytes));
+        return;
+      }
       PeerEnvelope envelope = PeerEnvelope.decode(bytes);
       if (peers.admit(envelope)) {
         taker.accept(envelope.sender(), envelope.message());

@@ -97,6 +97,29 @@ sealed interface PeerMessage {
   record HasApplied(long position, long lastSkipped) implements PeerMessage {}
 
   /**
+   * How far the sender has got with a {@link SwitchTrial}, or with the {@link Switch} itself. It
+   * goes only to members that have said that they read the {@link Successor}'s format.
+   *
+   * @param digest of the whole state at that position; empty if there is none yet
+   * @param failure what went wrong, or nothing
+   */
+  record Progress(boolean trial, long position, Step step, Map<String, Long> digest, String failure)
+      implements PeerMessage {
+    enum Step {
+      WORKING,
+      CONVERTED,
+      FAILED
+    }
+
+    /** By their codes in a message. */
+    static final List<Step> STEPS = List.of(Step.WORKING, Step.CONVERTED, Step.FAILED);
+
+    static Progress failed(boolean trial, long position, String failure) {
+      return new Progress(trial, position, Step.FAILED, Map.of(), failure);
+    }
+  }
+
+  /**
    * The sender's {@link StateDigest#parts} at an {@link Operation.Compare}.
    *
    * @param copied the parts that are no second opinion; see {@link Provenance}. Before format 4,

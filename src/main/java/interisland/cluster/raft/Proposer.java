@@ -26,6 +26,8 @@ import java.util.random.RandomGenerator;
 final class Proposer {
   static final int MAX_COMMAND_BYTES = 512 << 20;
 
+  static final String SWITCHING = "the island is switching to a new version; try again shortly";
+
   private static final int MAX_WAITING_COMMANDS = 100_000;
   private static final long MAX_WAITING_BYTES = MAX_COMMAND_BYTES + (64L << 20);
   private static final int BATCH_BYTES = 256 << 10;
@@ -51,6 +53,9 @@ final class Proposer {
 
     /** Whether nothing more will be applied until the node's disk or its island comes back. */
     boolean isHalted();
+
+    /** Whether the log's final entry has been applied. Any thread may call. */
+    boolean isFinal();
   }
 
   private final Member self;
@@ -97,6 +102,9 @@ final class Proposer {
 
   /** Any thread may call. */
   CompletableFuture<Object> submit(Item item) {
+    if (progress.isFinal()) {
+      return refuse(new Refusal(Refusal.Reason.UNAVAILABLE, SWITCHING));
+    }
     CompletableFuture<Object> result = new CompletableFuture<>();
     int length = item.bytes().length;
     if (queuedCommands.get() >= MAX_WAITING_COMMANDS
@@ -250,7 +258,7 @@ final class Proposer {
   /** Does not count time in which the node was working through the log. */
   private void tick() {
     ticking = false;
-    if (progress.applied() >= awaitedPosition || progress.isHalted()) {
+    if (progress.applied() >= awaitedPosition || progress.isHalted() || progress.isFinal()) {
       awaitedPosition = progress.committed();
       idleTicks++;
       if (idleTicks >= PATIENCE_TICKS) {

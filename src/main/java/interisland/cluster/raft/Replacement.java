@@ -94,6 +94,11 @@ final class Replacement {
         disk.sync(disk.root());
       }
     }
+    // The mark goes last, so that the next program never meets a folder that is half replaced.
+    if (Files.exists(Successor.mark(next))) {
+      Folders.move(Successor.mark(next), Successor.mark(disk.root()));
+      disk.sync(disk.root());
+    }
     Folders.delete(next);
     disk.sync(disk.root());
   }

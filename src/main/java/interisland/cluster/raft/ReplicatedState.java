@@ -17,9 +17,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,9 @@ final class ReplicatedState {
   /** The table of {@link ReplaceNotes}. */
   static final int REPLACEMENTS = 4;
 
+  /** The table of the {@link SwitchStage}. */
+  static final int SWITCH = 5;
+
   private final DataFolder data;
   private final SwappableStore store;
   private final ReplicatedMachine machine;
@@ -82,6 +87,11 @@ final class ReplicatedState {
 
   Mark mark() {
     return mark;
+  }
+
+  /** Whether the last entry was the final one, so that no other may be applied. */
+  boolean isFinal() {
+    return SwitchStage.of(store) == SwitchStage.FINAL;
   }
 
   void restore(Checkpoint checkpoint) {
@@ -273,6 +283,18 @@ final class ReplicatedState {
     return () -> {
       try (rows) {
         return StateDigest.of(slice, outside.getAsLong(), rows);
+      }
+    };
+  }
+
+  /** As {@link #beginDigest}, of the whole state. */
+  Supplier<Map<String, Long>> beginWholeDigest() {
+    List<LongSupplier> slices =
+        LongStream.range(0, machine.digestTurns()).mapToObj(machine::beginDigest).toList();
+    Store.Snapshot rows = store.snapshot();
+    return () -> {
+      try (rows) {
+        return StateDigest.ofAll(slices.stream().mapToLong(LongSupplier::getAsLong).sum(), rows);
       }
     };
   }

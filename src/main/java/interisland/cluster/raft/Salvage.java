@@ -138,7 +138,7 @@ public final class Salvage {
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
     Set<Long> failed = givenUp(log, state.mark());
-    for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
+    for (LogRecord entry; !state.isFinal() && (entry = following(log, state.mark())) != null; ) {
       try {
         var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
       } catch (RuntimeException | StackOverflowError e) {

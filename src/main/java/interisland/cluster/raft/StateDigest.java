@@ -41,6 +41,23 @@ record StateDigest(SortedMap<String, Long> parts, Operation.Compare next) {
     return new StateDigest(parts, new Operation.Compare(slice.turn() + 1, walk.rest));
   }
 
+  /** The parts of a slice that holds every row. */
+  static Map<String, Long> ofAll(long machine, Store.Snapshot store) {
+    Map<Integer, Sum> tables = new HashMap<>();
+    store.scan(
+        new byte[0],
+        END,
+        (key, value) -> {
+          Sum sum = tables.computeIfAbsent(Keyspace.tableOf(key), _ -> new Sum());
+          sum.add(key);
+          sum.add(value);
+          return true;
+        });
+    Map<String, Long> parts = new TreeMap<>(Map.of(MACHINE, machine));
+    tables.forEach((table, sum) -> parts.put(Keyspace.nameOf(table), sum.crc.getValue()));
+    return parts;
+  }
+
   /**
    * The slice that follows this digest's own, but stays where that was in some parts. The zones and
    * each table move on by themselves.

@@ -20,6 +20,7 @@ final class StatusReporter {
   private final Environment around;
   private final Peers peers;
   private final CheckpointStore shelf;
+  private final int reads;
   private long freeBytes;
   private boolean ownDiskNearlyFull;
   private boolean wantsRoom;
@@ -28,7 +29,8 @@ final class StatusReporter {
       new ClusterStatus(
           "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
 
-  StatusReporter(Member self, Environment around, Peers peers, CheckpointStore shelf) {
+  StatusReporter(Member self, Environment around, Peers peers, CheckpointStore shelf, int reads) {
+    this.reads = reads;
     this.self = self;
     this.around = around;
     this.peers = peers;
@@ -138,7 +140,7 @@ final class StatusReporter {
                 committed,
                 ownVoters,
                 yours,
-                ReplicatedMachine.NEWEST_FORMAT,
+                reads,
                 alarms,
                 leaving,
                 doubt));

@@ -148,6 +148,13 @@ public final class IslandState implements ReplicatedMachine, Replica {
     view = new View(0, List.of(), zones.snapshot());
   }
 
+  /** Raises a restored state to the newest format, before any log runs. No epoch begins. */
+  public void raise(long missionTime) {
+    time = missionTime;
+    raiseFormat(NEWEST_FORMAT);
+    finishEntry();
+  }
+
   @Override
   @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
   public <R> CompletableFuture<R> propose(Command<R> command) {
@@ -402,6 +409,11 @@ public final class IslandState implements ReplicatedMachine, Replica {
   @Override
   public ZoneEditor zones() {
     return zones;
+  }
+
+  @Override
+  public List<Member> voters() {
+    return view.voters();
   }
 
   @Override

@@ -4,8 +4,10 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
+import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.zone.ZoneEditor;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -32,6 +34,9 @@ public interface Replica {
   Store store();
 
   ZoneEditor zones();
+
+  /** The voters before the entry that is being applied. */
+  List<Member> voters();
 
   /** The log entry being applied, or last applied. */
   long position();

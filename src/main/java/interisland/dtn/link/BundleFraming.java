@@ -38,6 +38,7 @@ final class BundleFraming {
   private static final long ALARM_MS = 600_000;
 
   private final FadingAlarms alarms;
+  private final FadingAlarms switched;
   private final Reassembler fragments = new Reassembler();
   private final Consumer<Doubt> doubts;
   private int sequence;
@@ -45,6 +46,7 @@ final class BundleFraming {
   BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
     this.doubts = doubts;
     this.alarms = new FadingAlarms(alarms, ALARM, ALARM_MS);
+    switched = new FadingAlarms(alarms, "neighbour-switched", ALARM_MS);
     // An island's gateways share a node number, so each counts from a place of its own.
     this.sequence = random.nextInt();
   }
@@ -86,6 +88,14 @@ final class BundleFraming {
       return Optional.empty();
     }
     byte[] payload = bundle.payload();
+    // A later version may tag its frames in another way, so this comes before the tag is checked.
+    if (payload.length > 0 && (payload[0] & 0xff) >> 4 > Frame.VERSION) {
+      switched.raise(
+          from,
+          "it has switched to a later version, so the link is paused. Install that version here, and run `interisland upgrade`",
+          now);
+      return Optional.empty();
+    }
     int length = Math.max(0, payload.length - Keyring.MAC_BYTES);
     byte[] tag = Arrays.copyOfRange(payload, length, payload.length);
     Predicate<Topology> fails = known -> !known.keyring().checkMac(from, payload, 0, length, tag);
@@ -114,5 +124,6 @@ final class BundleFraming {
 
   void clearOldAlarms(long now) {
     alarms.clearOld(now);
+    switched.clearOld(now);
   }
 }

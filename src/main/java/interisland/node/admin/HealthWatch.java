@@ -94,6 +94,10 @@ public final class HealthWatch {
             .filter(peer -> (peer.silentMs() < 0 ? now - startedMs : peer.silentMs()) > SETTLE_MS)
             .toList();
     List<Alarm> found = new ArrayList<>(upgrade.look(status, now));
+    String awaited = gateway.cluster().switchAwaits();
+    if (awaited != null) {
+      found.add(new Alarm("awaits-upgrade", island, awaited));
+    }
     for (ClusterStatus.Peer peer : down) {
       found.add(
           new Alarm(

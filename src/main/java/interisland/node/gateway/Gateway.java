@@ -30,6 +30,7 @@ import interisland.origin.zones.Endings;
 import interisland.serve.dns.RequestDispatcher;
 import interisland.ticket.BatchingIssuer;
 import interisland.ticket.Journal;
+import interisland.ticket.TicketCommand;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.TicketReader;
 import interisland.zone.ZoneTables;
@@ -191,6 +192,20 @@ public final class Gateway {
                 joinFence();
               }
             });
+  }
+
+  /**
+   * Orders the island's switch to the next program, if every member passes its trial. It ends once
+   * the order is in the log. Any thread may call.
+   */
+  public CompletableFuture<?> orderSwitch() {
+    return cluster
+        .trySwitch()
+        .thenCompose(
+            tried ->
+                tried.isEmpty()
+                    ? CompletableFuture.completedFuture(List.of())
+                    : island.state().propose(new TicketCommand.CloseForSwitch(tried)));
   }
 
   /** The voters that both the fence and the tickets' journals count; none while they differ. */

@@ -32,6 +32,8 @@ public final class RecoveryRoutes implements RouteGroup {
   public static final String MEMBERS = "/v1/admin/members";
   public static final String BACKUP = "/v1/admin/backup";
 
+  public static final String UPGRADE = "/v1/upgrade";
+
   /** For a checkpoint to be written or fetched. A lost majority fails much sooner. */
   public static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -53,6 +55,14 @@ public final class RecoveryRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
+    router.post(UPGRADE, this::upgrade);
+  }
+
+  /** The next program answers the same call with true. */
+  private void upgrade(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var _ = Call.await(gateway.orderSwitch(), PATIENCE);
+    call.json(200, Map.of("switched", false));
   }
 
   private void members(Call call) throws IOException {

@@ -7,6 +7,7 @@ import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
+import interisland.cluster.raft.Successor;
 import interisland.dns.access.Access;
 import interisland.dtn.directory.RelayDirectory;
 import interisland.dtn.link.Link;
@@ -42,22 +43,26 @@ public final class RelayProcess {
   /**
    * Runs until the process ends. Whatever it has reported as kept is on disk, so a kill is safe.
    */
-  public static void run(NodeConfig config) throws IOException {
+  public static void run(NodeConfig config, Optional<Successor> successor) throws IOException {
     try {
-      new RelayProcess(config).run();
+      new RelayProcess(config).run(successor);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void run() throws IOException, InterruptedException {
+  private void run(Optional<Successor> successor) throws IOException, InterruptedException {
     // A failure on the loop, such as the disk's, must end the process and not leave it half alive.
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> failure.complete(cause));
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
     RocksDisk disk = new RocksDisk(Files.createDirectories(config.data()));
-    Store store = disk.open(config.data().resolve("parcels"));
+    RelaySwitch switching = new RelaySwitch(config.node(), disk, successor, alarms);
+    if (switching.finish()) {
+      throw new IOException("the relay stopped: " + failure.join(), failure.join());
+    }
+    Store store = disk.open(config.data().resolve(RelaySwitch.OLD_STORE));
     ThreadLoop loop = new ThreadLoop("link");
     var node = new Link.Surroundings(loop, config.clock(), new SecureRandom(), alarms, wire);
     var directory =
@@ -99,6 +104,7 @@ public final class RelayProcess {
     while (!failure.isDone()) {
       checkDisk(disk);
       watch.poll();
+      switching.poll(store, loop);
       loop.execute(report::judge);
       Thread.sleep(ConfigWatch.PAUSE);
     }

@@ -62,6 +62,7 @@ final class Commands {
           LabCommand.class,
           CommandLine.HelpCommand.class,
           EmulatorCommand.class,
+          RaiseBackupCommand.class,
           RehearseCommand.class);
 
   private Commands() {}

@@ -1,12 +1,15 @@
 package interisland.tools.cli;
 
+import interisland.cluster.raft.Successor;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
 import interisland.node.config.NodeConfig;
+import interisland.node.recovery.NextProgram;
 import interisland.node.relay.RelayProcess;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +34,12 @@ final class NodeCommand implements Callable<Integer> {
     config
         .unaddressedNeighbours()
         .forEach(name -> LOG.warn("[neighbours] has no address for {}", name));
+    Optional<Successor> successor = NextProgram.of(file);
     try {
       if (config.gateway().isPresent()) {
-        GatewayProcess.run(config);
+        GatewayProcess.run(config, successor);
       } else {
-        RelayProcess.run(config);
+        RelayProcess.run(config, successor);
       }
     } catch (BindException e) {
       throw new IOException(
