@@ -41,6 +41,29 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaClass> IN_A_CORE =
       resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));
 
+  /** What answers differently from one machine to the next, or may wait for the network. */
+  private static final String THE_MACHINE =
+      String.join(
+          "|",
+          "java.net.Inet6?Address.(ofLiteral|get(All)?ByName|getLocalHost|get(Canonical)?HostName|isReachable).*",
+          "java.net.InetSocketAddress.(<init>.java.lang.String|getHostName).*",
+          "java.net.(NetworkInterface|URL|http)\\b.*",
+          "org.xbill.DNS.(Address.get|Lookup\\b|\\w*Resolver).*",
+          "java.lang.(Runtime|Process\\w*|management)\\b.*",
+          "java.lang.(System.get(env|Propert)|Integer.getInteger|Long.getLong|Boolean.getBoolean).*",
+          "java.time.\\w+.(now\\(\\)|system).*",
+          "java.util.(TimeZone.getDefault|UUID.randomUUID|Random.<init>\\(\\)).*",
+          "java.lang.Math.random.*",
+          "java.nio.charset.Charset.defaultCharset.*");
+
+  /** The subjects, and all that they can call but the store and the clock. */
+  private static final DescribedPredicate<JavaClass> BELOW_THE_PROCESS =
+      resideInAnyPackage(
+              packages(
+                  "base.codec base.health cluster.. dns.. dtn.. external.. federation.. node.gateway origin.. replication.. ticket.. zone.."))
+          .and(not(resideInAnyPackage(packages("cluster.peer"))))
+          .and(not(nameMatching(ADAPTERS)));
+
   @Test
   void neitherPackagesNorSubjectsFormACycle() {
     slices().matching("interisland.(**)").should().beFreeOfCycles().check(PRODUCT);
@@ -84,6 +107,35 @@ class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callConstructor(SecureRandom.class)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void nothingOnTheStateLoopAsksTheNetworkOrTheMachine() {
+    noClasses()
+        .that(BELOW_THE_PROCESS)
+        // These parse a config's networks, or refuse a request too large for this node's heap.
+        .and(not(nameMatching(".*\\.(Network|Updater|HeapShare)")))
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it is the machine's",
+                access -> access.getTarget().getFullName().matches(THE_MACHINE)))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void aSubjectReachesTheDiskOnlyThroughItsStore() {
+    noClasses()
+        .that(BELOW_THE_PROCESS)
+        .and()
+        .resideInAnyPackage(packages("dns.. dtn.. external.. origin.. replication.. ticket.."))
+        // The tickets' own thread writes their journal.
+        .and(not(nameMatching(".*\\.Journal.*")))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java.nio.file.Files|java.io.File\\w*|.*\\.(FileChannel|Folders|SmallFile)")
         .check(PRODUCT);
   }
 

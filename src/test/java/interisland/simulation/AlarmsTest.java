@@ -12,6 +12,7 @@ import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Dialer;
 import interisland.external.xfr.ScriptedDialer;
+import interisland.external.xfr.Server;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -25,7 +26,6 @@ import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.ZoneFiles;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,8 +162,7 @@ class AlarmsTest {
       }
 
       @Override
-      public CompletableFuture<byte[]> overUdp(
-          InetSocketAddress server, byte[] request, boolean asServer) {
+      public CompletableFuture<byte[]> overUdp(Server server, byte[] request, boolean asServer) {
         Message query = Reply.parse(request);
         List<Rr> found = query.getQuestion().getType() == Type.A ? List.of(record) : List.of();
         Message reply = ScriptedDialer.reply(query, Rcode.NOERROR, found);
@@ -172,8 +171,7 @@ class AlarmsTest {
       }
 
       @Override
-      public CompletableFuture<?> overTcp(
-          InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+      public CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader) {
         return overUdp(server, request, false).thenApply(reader::test);
       }
     };

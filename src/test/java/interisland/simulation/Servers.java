@@ -5,7 +5,7 @@ import interisland.dns.Rr;
 import interisland.external.xfr.Dialer;
 import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,15 +45,14 @@ final class Servers {
       }
 
       @Override
-      public CompletableFuture<byte[]> overUdp(
-          InetSocketAddress server, byte[] request, boolean asServer) {
+      public CompletableFuture<byte[]> overUdp(Server server, byte[] request, boolean asServer) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         zones.world.outside.schedule(
             TIMEOUT_MS, () -> reply.completeExceptionally(new SocketTimeoutException("no reply")));
         zones.world.outside.schedule(
             zones.random.nextInt(20),
             () -> {
-              if (server.equals(PRIMARY.socket())) {
+              if (server.equals(PRIMARY)) {
                 reply.complete(transfer(Reply.parse(request)).toWire());
               } else {
                 resolve(site, request, reply);
@@ -63,8 +62,7 @@ final class Servers {
       }
 
       @Override
-      public CompletableFuture<?> overTcp(
-          InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+      public CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader) {
         return overUdp(server, request, false).thenApply(reader::test);
       }
     };
@@ -92,7 +90,7 @@ final class Servers {
                     machine
                         .gateway()
                         .answerer()
-                        .answer(request, RESOLVER.socket().getAddress(), true),
+                        .answer(request, InetAddress.ofLiteral(RESOLVER.host()), true),
                     wire -> reply.complete(recursed(Reply.parse(wire)).toWire())));
   }
 

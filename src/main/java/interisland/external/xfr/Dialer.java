@@ -1,12 +1,11 @@
 package interisland.external.xfr;
 
-import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
  * Sends DNS messages to ordinary servers. Any thread may call, no call blocks, and every future
- * ends, with an {@link java.io.IOException} if the server is silent.
+ * ends, with an {@link java.io.IOException} if the server is silent or out of reach.
  */
 public interface Dialer {
   /** A message ID that cannot be guessed. */
@@ -17,10 +16,10 @@ public interface Dialer {
    *
    * @param asServer whether to send from the address that this node serves DNS on
    */
-  CompletableFuture<byte[]> overUdp(InetSocketAddress server, byte[] request, boolean asServer);
+  CompletableFuture<byte[]> overUdp(Server server, byte[] request, boolean asServer);
 
   /**
    * Hands the replies over TCP to a reader, on a thread that may be kept busy, until it says true.
    */
-  CompletableFuture<?> overTcp(InetSocketAddress server, byte[] request, Predicate<byte[]> reader);
+  CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader);
 }

@@ -57,7 +57,7 @@ public record DnsClient(Dialer dialer, Clock clock) {
     Signed request = sign(server, query);
     boolean notifies = query.getHeader().getOpcode() == Opcode.NOTIFY;
     return dialer
-        .overUdp(server.socket(), request.message.toWire(), notifies)
+        .overUdp(server, request.message.toWire(), notifies)
         .thenCompose(
             bytes -> {
               Message reply = parse(bytes);
@@ -83,7 +83,7 @@ public record DnsClient(Dialer dialer, Clock clock) {
   CompletableFuture<?> stream(Server server, Message query, Predicate<Message> reader) {
     Signed request = sign(server, query);
     return dialer.overTcp(
-        server.socket(),
+        server,
         request.message.toWire(),
         bytes -> {
           Message reply = parse(bytes);

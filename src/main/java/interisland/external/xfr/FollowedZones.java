@@ -127,7 +127,7 @@ final class FollowedZones {
     if (zone != null) {
       // A server may choose among several versions of a zone by the key.
       if (old == null
-          || !old.primary().socket().equals(source.primary().socket())
+          || !old.primary().hasAddressOf(source.primary())
           || (replica.format() > 3 && !Objects.equals(old.primary().key(), source.primary().key()))
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);

@@ -166,11 +166,7 @@ public final class Notifier {
 
   /** The log has a copy of the key, whose secret may since have changed in the secrets file. */
   private Server withPresentKey(Server server) {
-    return server
-        .tsig()
-        .flatMap(key -> access.key(key.name()))
-        .map(key -> Server.of(server.socket(), key))
-        .orElse(server);
+    return server.tsig().flatMap(key -> access.key(key.name())).map(server::withKey).orElse(server);
   }
 
   private static boolean isRejection(Throwable failure) {

@@ -115,7 +115,7 @@ public final class Refresher implements Notifications {
     if (source == null) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " follows no primary here");
     }
-    if (!source.primary().socket().getAddress().equals(sender)) {
+    if (!source.primary().isAt(sender)) {
       throw new Refusal(Refusal.Reason.FORBIDDEN, "only the primary of " + apex + " may notify");
     }
     if (!arriving.add(apex)) {

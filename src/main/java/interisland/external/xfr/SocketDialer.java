@@ -8,6 +8,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -43,14 +44,14 @@ public final class SocketDialer implements Dialer {
   }
 
   @Override
-  public CompletableFuture<byte[]> overUdp(
-      InetSocketAddress server, byte[] request, boolean asServer) {
-    boolean bound = asServer && served.getClass() == server.getAddress().getClass();
+  public CompletableFuture<byte[]> overUdp(Server server, byte[] request, boolean asServer) {
     return on(
         Thread.ofVirtual(),
         () -> {
+          InetSocketAddress address = address(server);
+          boolean bound = asServer && served.getClass() == address.getAddress().getClass();
           try (DatagramSocket socket = new DatagramSocket(0, bound ? served : null)) {
-            socket.connect(server);
+            socket.connect(address);
             for (int waitMs : UDP_WAITS_MS) {
               socket.send(new DatagramPacket(request, request.length));
               byte[] reply = receive(socket, request, waitMs);
@@ -86,14 +87,13 @@ public final class SocketDialer implements Dialer {
 
   /** A large transfer is seconds of parsing, which would keep other virtual threads waiting. */
   @Override
-  public CompletableFuture<?> overTcp(
-      InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+  public CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader) {
     return on(
         Thread.ofPlatform().daemon(),
         () -> {
           long began = System.nanoTime();
           try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-            socket.connect(server, CONNECT_MS);
+            socket.connect(address(server), CONNECT_MS);
             socket.setSoTimeout(IDLE_MS);
             ByteBuffer framed = ByteBuffer.allocate(Short.BYTES + request.length);
             socket
@@ -115,6 +115,15 @@ public final class SocketDialer implements Dialer {
             throw new EOFException("it closed the connection before its reply was complete");
           }
         });
+  }
+
+  /** A link-local address is parsed by asking the machine about its interface. */
+  private static InetSocketAddress address(Server server) throws NoRouteToHostException {
+    try {
+      return new InetSocketAddress(InetAddress.ofLiteral(server.host()), server.port());
+    } catch (IllegalArgumentException _) {
+      throw new NoRouteToHostException("this machine has no such interface, or it is down");
+    }
   }
 
   private static <T> CompletableFuture<T> on(Thread.Builder thread, Callable<T> work) {

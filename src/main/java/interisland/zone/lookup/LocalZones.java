@@ -10,11 +10,11 @@ import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Address;
 import org.xbill.DNS.Type;
 
 /**
@@ -94,8 +94,8 @@ public final class LocalZones {
   }
 
   private static Zones build() {
-    byte[] four = InetAddress.ofLiteral("127.0.0.1").getAddress();
-    byte[] six = InetAddress.ofLiteral("::1").getAddress();
+    byte[] four = Address.toByteArray("127.0.0.1", Address.IPv4);
+    byte[] six = Address.toByteArray("::1", Address.IPv6);
     Name below = Name.of("*.localhost.");
     List<Rr> loopback =
         List.of(

@@ -261,7 +261,7 @@ class FollowingTest {
     begin(1);
     int before = rig.scheduler.waitingTasks();
     for (int i = 0; i < 1000; i++) {
-      rig.refresher.take(EARTH, Rig.PRIMARY.socket().getAddress());
+      rig.refresher.take(EARTH, Rig.PRIMARY_HOST);
     }
     assertThat(rig.scheduler.waitingTasks()).isEqualTo(before + 1);
   }

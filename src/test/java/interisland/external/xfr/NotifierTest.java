@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.TsigKey;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Clock;
 import java.util.List;
@@ -16,7 +17,8 @@ import org.xbill.DNS.Rcode;
 import org.xbill.DNS.TSIG;
 
 class NotifierTest {
-  private static final InetSocketAddress SECONDARY = new Server("192.0.2.2", 53, null).socket();
+  private static final InetSocketAddress SECONDARY =
+      new InetSocketAddress(InetAddress.ofLiteral("192.0.2.2"), 53);
 
   private final Rig rig = new Rig();
   private final ScriptedDialer secondary = new ScriptedDialer();

@@ -16,6 +16,7 @@ import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import interisland.zone.file.RecordText;
 import interisland.zone.journal.StoredLedger;
+import java.net.InetAddress;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import org.xbill.DNS.Type;
 final class Rig {
   static final Name EARTH = Name.of("earth.");
   static final Server PRIMARY = new Server("192.0.2.1", 53, null);
+  static final InetAddress PRIMARY_HOST = InetAddress.ofLiteral(PRIMARY.host());
   static final long BOUND_MS = 4_000_000;
   static final long REFRESH_MS = 600_000;
 
@@ -126,7 +128,7 @@ final class Rig {
   }
 
   void notifyOf(String zone) {
-    refresher.take(Name.of(zone), PRIMARY.socket().getAddress());
+    refresher.take(Name.of(zone), PRIMARY_HOST);
     scheduler.runFor(3000);
   }
 

@@ -2,7 +2,6 @@ package interisland.external.xfr;
 
 import interisland.dns.Rr;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +54,7 @@ public final class ScriptedDialer implements Dialer {
   }
 
   @Override
-  public CompletableFuture<byte[]> overUdp(
-      InetSocketAddress server, byte[] request, boolean asServer) {
+  public CompletableFuture<byte[]> overUdp(Server server, byte[] request, boolean asServer) {
     if (dropsUdp) {
       return CompletableFuture.failedFuture(new SocketTimeoutException("no reply over UDP"));
     }
@@ -65,8 +63,7 @@ public final class ScriptedDialer implements Dialer {
   }
 
   @Override
-  public CompletableFuture<?> overTcp(
-      InetSocketAddress server, byte[] request, Predicate<byte[]> reader) {
+  public CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader) {
     try {
       requests.add(new Message(request));
       if (hangs.test(requests.getLast())) {
