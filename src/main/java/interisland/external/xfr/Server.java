@@ -25,8 +25,9 @@ public record Server(String host, int port, @Nullable String key) {
     return new Server(host, port, text(other));
   }
 
+  /** A command calls this, so it ignores the interface, as version 0.4.0 does. */
   boolean hasAddressOf(Server other) {
-    return host.equals(other.host) && port == other.port;
+    return withoutScope(host).equals(withoutScope(other.host)) && port == other.port;
   }
 
   /** Whether a packet's source is this server's host, on whichever interface it came. */
