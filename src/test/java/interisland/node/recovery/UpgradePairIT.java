@@ -37,7 +37,7 @@ abstract class UpgradePairIT {
         eventually(() -> assertThat(drill.format(node)).isEqualTo(Release.LAST.format()));
         drill.lab().command("lab", "link", "up", "earth", "tharsis").ok();
         awaitArrival(drill, label, ticket);
-        awaitAlarms(drill, "upgrade-due");
+        awaitAlarms(drill, "awaits-upgrade");
       }
 
       drill.lab().command("lab", "link", "down", "earth", "tharsis").ok();
