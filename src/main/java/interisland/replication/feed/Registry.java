@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteReader;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -100,6 +103,9 @@ final class Registry {
 
   /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
   private @Nullable Federation reconciled;
+
+  /** Whether the reload alone calls for the next pass over every feed. */
+  private boolean onlyReloaded = true;
 
   /** The topology as the last log entry left it. */
   private @Nullable FeedTopology previous;
@@ -204,6 +210,7 @@ final class Registry {
     }
     settings.patterns = new Choice(patterns).patterns();
     reconciled = null;
+    onlyReloaded = false;
   }
 
   @SuppressWarnings("ReferenceEquality") // as in topology()
@@ -215,6 +222,7 @@ final class Registry {
       return;
     }
     SortedMap<String, List<ZonePattern>> ours = now.byOrigin(settings.patterns);
+    Set<String> unchanged = unchangedSinceReload(now);
     if (reconciled != now.federation) {
       reconciled = now.federation;
       notePlan();
@@ -238,7 +246,32 @@ final class Registry {
       }
     }
     unreconciled.clear();
+    for (String origin : unchanged) {
+      Feed feed = requireNonNull(feeds.get(origin));
+      if (feed.touched.isEmpty()) {
+        unsaved.put(origin, feed);
+        inEntry.remove(origin);
+      }
+    }
     updateClaims(replicas);
+  }
+
+  /**
+   * The feeds that the first pass after a reload looks at, and that a node without a reload does
+   * not. They must not count as changed: what follows a change may send a message, such as a hiding
+   * note to an island that has been upgraded meanwhile.
+   */
+  @SuppressWarnings("ReferenceEquality") // as in topology()
+  private Set<String> unchangedSinceReload(FeedTopology now) {
+    Set<String> unchanged = new TreeSet<>();
+    boolean founding = context.replica().position() == 0;
+    if (onlyReloaded && !founding && previous != null && previous.federation == now.federation) {
+      unchanged.addAll(feeds.keySet());
+      unchanged.removeAll(inEntry.keySet());
+      unchanged.removeAll(unreconciled);
+    }
+    onlyReloaded = false;
+    return unchanged;
   }
 
   /** After a reload, and after each log entry that may have changed the plan. */
