@@ -41,9 +41,16 @@ final class BundleFraming {
   private final FadingAlarms switched;
   private final Reassembler fragments = new Reassembler();
   private final Consumer<Doubt> doubts;
+  private final Consumer<String> laterVersion;
   private int sequence;
 
-  BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
+  /** {@code laterVersion} hears of each neighbour that seems to have switched. */
+  BundleFraming(
+      Alarms alarms,
+      RandomGenerator random,
+      Consumer<Doubt> doubts,
+      Consumer<String> laterVersion) {
+    this.laterVersion = laterVersion;
     this.doubts = doubts;
     this.alarms = new FadingAlarms(alarms, ALARM, ALARM_MS);
     switched = new FadingAlarms(alarms, "neighbour-switched", ALARM_MS);
@@ -94,6 +101,7 @@ final class BundleFraming {
           from,
           "it has switched to a later version, so the link is paused. Install that version here, and run `interisland upgrade`",
           now);
+      laterVersion.accept(from);
       return Optional.empty();
     }
     int length = Math.max(0, payload.length - Keyring.MAC_BYTES);

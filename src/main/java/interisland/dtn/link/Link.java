@@ -59,6 +59,7 @@ public final class Link {
 
   private static final String LOSSY = "link-lossy";
 
+  private static final long VERSION_PAUSE_MS = 5000;
   private static final long BUSY_POLL_MS = 10;
   private static final long POLL_MS = 100;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
@@ -85,6 +86,7 @@ public final class Link {
   private final Map<String, Neighbour> active = new TreeMap<>();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
+  private final Set<String> shownVersion = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
   private Topology topology;
@@ -102,7 +104,8 @@ public final class Link {
     this.steps = new ClockSteps(node.loop(), node.clock());
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
-    this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
+    this.envelopes =
+        new BundleFraming(node.alarms(), node.random(), this::examine, this::showVersion);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
 
@@ -415,6 +418,18 @@ public final class Link {
         && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
       datagrams(neighbour, new Frame.Probe(true), now)
           .forEach(datagram -> node.wire().answer(neighbour.name, datagram));
+    }
+  }
+
+  /** A neighbour that has switched can name the cause of our silence only if it hears a frame. */
+  private void showVersion(String name) {
+    long now = node.clock().now();
+    Neighbour neighbour = neighbour(name);
+    Window window = neighbour.timing.window(now).filter(each -> each.isOpen(now)).orElse(null);
+    if (leading && window != null && topology.knows(name) && shownVersion.add(name)) {
+      node.loop().schedule(VERSION_PAUSE_MS, () -> shownVersion.remove(name));
+      datagrams(neighbour, new Frame.Probe(false), now)
+          .forEach(datagram -> node.wire().send(window.to(), datagram));
     }
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.bundle.Endpoint;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Routes;
@@ -51,9 +53,23 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
     assertThat(alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("bad-bundles");
   }
 
+  @Test
+  void aLaterVersionsFrameIsNamedAsSuchWhateverItsTag() {
+    byte[] payload = new byte[20];
+    payload[0] = 2 << 4;
+    Bundle bundle = Bundle.of(Endpoint.ipn(1, 1), Endpoint.ipn(2, 1), NOW, 0, 1000, payload);
+    assertThat(link.receive(bundle.encode())).isEmpty();
+    replayed.complete(null);
+    scheduler.runFor(100);
+
+    assertThat(alarms.active())
+        .extracting(alarm -> alarm.kind() + " " + alarm.subject())
+        .containsExactly("neighbour-switched earth");
+  }
+
   private void receiveUnder(String key) {
     Topology earth = topology("earth", key);
-    var framing = new BundleFraming(new Alarms(), new SplittableRandom(1), _ -> {});
+    var framing = new BundleFraming(new Alarms(), new SplittableRandom(1), _ -> {}, _ -> {});
     assertThat(
             link.receive(framing.wrap(earth, earth.keyring(), "mars", new Frame.Probe(false), NOW)))
         .isEmpty();
