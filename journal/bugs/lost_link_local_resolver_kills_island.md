@@ -16,4 +16,4 @@ A search of the subjects for name lookups, interfaces, properties, the environme
 
 **Tests.** `LostInterfaceTest`: without the fix both of its tests throw `IllegalArgumentException`. `ArchitectureTest.nothingOnTheStateLoopAsksTheNetworkOrTheMachine` names `Server`.
 
-**Cost.** A primary at the same link-local address on another interface now counts as another server, so its zone is compared whole once.
+**Cost.** None. A primary at the same link-local address on another interface still counts as the same server, as in 0.4.0.

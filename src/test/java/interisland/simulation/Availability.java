@@ -67,6 +67,7 @@ final class Availability {
       if (!machine.isUp()
           || machine.isPaused()
           || !voters.contains(machine)
+          || (!machine.hasSwitched() && voters.stream().anyMatch(Machine::hasSwitched))
           || !machine.gateway().cluster().joined().isDone()) {
         sound.remove(machine);
       } else if (known == null || !known.life.equals(machine.life())) {

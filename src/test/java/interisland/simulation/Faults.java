@@ -98,6 +98,15 @@ final class Faults {
     }
   }
 
+  /** Cuts a machine's power, or its whole island's, or strikes it with any of the seed's kinds. */
+  void strikeAt(Machine machine) {
+    List<Kind> all = new ArrayList<>(List.of(Kind.CRASH, Kind.CRASH_IN_A_WRITE, Kind.POWER_CUT));
+    if (!kinds.isEmpty()) {
+      all.add(workload.pick(kinds));
+    }
+    strike(workload.pick(all), machine);
+  }
+
   /** An island has just acknowledged an update or shown a ticket. */
   void promised(Site site) {
     if (cutAtNextPromise) {

@@ -42,7 +42,10 @@ public final class Machine {
   /** If set, its processes use this in place of {@link #disk}. */
   @Nullable Disk realFiles;
 
+  final NextVersion next = new NextVersion(this);
   long clockErrorMs;
+  private boolean switched;
+  private boolean killedAtWrite;
   private final int number;
   private @Nullable Running running;
   private boolean paused;
@@ -61,6 +64,7 @@ public final class Machine {
       return;
     }
     World world = site.world;
+    switched = NextVersion.runsOn(disk);
     Life life = new Life(world.scheduler);
     Loop raft = life.newLoop();
     Loop state = life.newLoop();
@@ -68,7 +72,8 @@ public final class Machine {
     Loop link = life.newLoop();
     Loop slow = life.newLoop();
     Loop tickets = life.newLoop();
-    Lanes lanes = new Lanes(network(life));
+    Lanes lanes =
+        new Lanes(switched ? next.forNew(network(life), disk) : NextVersion.forOld(network(life)));
     Executor background = task -> slow.schedule(world.random.nextInt(BACKGROUND_DELAY_MS), task);
     Alarms alarms = new Alarms();
     Disk mortal = new MortalDisk(realFiles == null ? disk : realFiles, life, this::beforeWrite);
@@ -104,6 +109,9 @@ public final class Machine {
             life, new Gateway(identity, around, ports, world.checkpoints), alarms, fence, link);
     paused = false;
     writesLeft = 0;
+    if (site.hasNextVersion && !switched) {
+      gateway().cluster().switchTo(next.asSuccessor(mortal, slow));
+    }
     world.starting.accept(this);
     gateway().start();
   }
@@ -123,8 +131,18 @@ public final class Machine {
 
   private void beforeWrite() {
     if (writesLeft > 0 && --writesLeft == 0) {
+      killedAtWrite = true;
       kill();
     }
+  }
+
+  boolean wasKilledAtWrite() {
+    return killedAtWrite;
+  }
+
+  /** Whether the process that is running, or that ran last, is the {@link NextVersion}. */
+  boolean hasSwitched() {
+    return switched;
   }
 
   public void pause() {
@@ -191,7 +209,7 @@ public final class Machine {
 
   void hearFence(Machine from, byte[] datagram) {
     Running now = running;
-    if (now != null) {
+    if (now != null && from.switched == switched) {
       now.fence.execute(
           () -> {
             byte[] reply = now.gateway.fence().receive(datagram);

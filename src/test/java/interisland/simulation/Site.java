@@ -30,6 +30,10 @@ public final class Site {
   final Blueprint.Island blueprint;
   final MemoryNetwork lan;
   final byte[] secret;
+
+  /** Whether the processes that start from now on can switch to the {@link NextVersion}. */
+  boolean hasNextVersion;
+
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
   private List<Member> voters;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +31,9 @@ final class Trial {
   /** Multiples of this go on to a year's {@link Exile}. */
   static final int EXILE_EVERY = 50;
 
+  /** From this seed on, every island goes through an {@link Upgrade}. */
+  static final long FIRST_SWITCHING_SEED = 1_000_000;
+
   /** One seed in so many draws each {@link Story}. */
   private static final int STORY_ODDS = 4;
 
@@ -48,6 +52,7 @@ final class Trial {
   final Operator operator;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
+  private final Optional<Upgrade> upgrade;
   private final Map<Site, Hosts> hosts = new LinkedHashMap<>();
   private final List<Agreement> agreements = new ArrayList<>();
   private final RandomGenerator random;
@@ -85,6 +90,11 @@ final class Trial {
         stories.add(story.get());
       }
     }
+    upgrade =
+        seed < FIRST_SWITCHING_SEED
+            ? Optional.empty()
+            : Optional.of(new Upgrade(this, sideZones.random));
+    upgrade.ifPresent(stories::add);
     world.starting =
         machine -> {
           if (!stories.isEmpty()) {
@@ -121,6 +131,7 @@ final class Trial {
     try {
       world.start();
       load(random.nextInt(4000, 10_000), true);
+      upgrade.ifPresent(Upgrade::calm);
       faults.heal();
       referee.note("the faults have ended");
       if (seed % EXILE_EVERY == 0) {

@@ -377,6 +377,15 @@ final class DataFolder {
     return Files.exists(Successor.mark(disk.root()));
   }
 
+  void markAsSuccessors() {
+    try {
+      disk.sync(Files.writeString(Successor.mark(disk.root()), ""));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    disk.sync(disk.root());
+  }
+
   /**
    * In one step, sets aside what the folder holds, and gives it to the {@link Successor}: with a
    * converted checkpoint and a log that follows it, or else empty.

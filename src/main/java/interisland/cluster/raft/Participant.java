@@ -506,6 +506,16 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, Switch.Ow
   @Override
   public void failed(RuntimeException cause) {
     LOG.debug("leaving the log", cause);
+    if (cause instanceof LaterFormatException && successor != null) {
+      // The folder has lost its mark.
+      guarded(
+          () -> {
+            stop(Condition.STOPPED);
+            data.markAsSuccessors();
+            leaveToSuccessor();
+          });
+      return;
+    }
     if (cause instanceof DamagedException) {
       if (damagedBefore && standing.othersAreAMajority()) {
         awaitCheckpoint("is damaged (" + cause.getMessage() + ")");

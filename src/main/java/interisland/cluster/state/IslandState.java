@@ -11,6 +11,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
+import interisland.cluster.raft.LaterFormatException;
 import interisland.cluster.raft.Member;
 import interisland.cluster.raft.ReplicatedLog;
 import interisland.cluster.raft.ReplicatedMachine;
@@ -340,7 +341,7 @@ public final class IslandState implements ReplicatedMachine, Replica {
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
     if (marks.format() > NEWEST_FORMAT) {
-      throw unreadable(marks.format());
+      throw new LaterFormatException(String.valueOf(unreadable(marks.format()).getMessage()));
     }
     if (!marks.island().equals(island)) {
       throw new Refusal(

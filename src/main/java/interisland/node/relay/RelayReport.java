@@ -67,6 +67,7 @@ final class RelayReport implements RouteGroup {
   }
 
   private void alive(Call call) throws IOException {
+    StatusRoutes.putFormat(call);
     call.json(
         200, Call.await(CompletableFuture.supplyAsync(() -> Map.of("status", "ok"), node.loop())));
   }

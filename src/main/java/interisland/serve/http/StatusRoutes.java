@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
+import interisland.cluster.raft.ReplicatedMachine;
 import interisland.cluster.state.Replica;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -85,7 +86,13 @@ public final class StatusRoutes implements RouteGroup {
     router.get("/metrics", this::metrics);
   }
 
+  /** Tells a later version's commands that this node has yet to switch. */
+  public static void putFormat(Call call) {
+    call.setHeader("Interisland-Format", Integer.toString(ReplicatedMachine.NEWEST_FORMAT));
+  }
+
   private void health(Call call) throws IOException {
+    putFormat(call);
     if (!views.mayAnswer()) {
       throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node cannot prove that it is current");
     }

@@ -8,6 +8,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
+import interisland.cluster.raft.Founding;
 import interisland.cluster.raft.Member;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
@@ -18,6 +19,7 @@ import interisland.zone.journal.Ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -108,6 +110,31 @@ class StoredFormatsTest {
       }
     }
     assertThat(heads).singleElement().extracting(Head::epoch).isEqualTo(epoch + 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("interisland.node.gateway.Samples#all")
+  void theBackupIsRaisedToFormat4InItsOwnEpochWithItsSerials(Path sample) throws IOException {
+    Samples.unpack(sample, folder);
+    Path unpacked = folder.resolve("unpacked");
+    Path raised = folder.resolve("raised");
+    BackupFile.Label label = BackupFile.unpack(folder.resolve("backup"), unpacked);
+    try (RocksDisk disk = new RocksDisk(folder.resolve("work"))) {
+      Raising.toNewestFormat("tharsis", disk, unpacked, raised, label.takenAt(), Curves.REAL);
+
+      assertThat(Founding.verify(raised)).isEqualTo(label.position());
+      List<Head> before = new ArrayList<>();
+      open(disk, unpacked, island -> before.add(zone(island, THARSIS).head()));
+      open(
+          disk,
+          raised,
+          island -> {
+            assertThat(island.state().format()).isEqualTo(4);
+            assertThat(island.state().epoch()).isEqualTo(label.epoch());
+            assertThat(zone(island, THARSIS).head()).isEqualTo(before.getFirst());
+            check(island, List.of("checkpoint"));
+          });
+    }
   }
 
   @Test
