@@ -13,6 +13,7 @@ import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -25,7 +26,8 @@ import tools.jackson.databind.JsonNode;
 /** The whole lab of {@link RichSample} runs on the last 0.4, and is switched under load. */
 class RichLabIT {
   /** The sample's primary, secondary and resolver. The test holds the port, and stays silent. */
-  private static final InetSocketAddress OUTSIDE = new InetSocketAddress("127.0.0.1", 9953);
+  private static final InetSocketAddress OUTSIDE =
+      new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 9953);
 
   private static final List<String> HIDDEN = List.of("x.secret.earth.", "first.vault.earth.");
 
