@@ -882,6 +882,22 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade:
+    post:
+      summary: Switch an island from version 0.4 to this one
+      description: A gateway that still runs 0.4 first has every member convert its state on trial, and answers 409 if one cannot.
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: "`switched` is false once the order is in the log, and true once this version runs."
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  switched: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     token:

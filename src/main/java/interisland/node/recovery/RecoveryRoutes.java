@@ -32,6 +32,8 @@ public final class RecoveryRoutes implements RouteGroup {
   public static final String MEMBERS = "/v1/admin/members";
   public static final String BACKUP = "/v1/admin/backup";
 
+  public static final String UPGRADE = "/v1/upgrade";
+
   /** For a checkpoint to be written or fetched. A lost majority fails much sooner. */
   public static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -53,6 +55,17 @@ public final class RecoveryRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
+    router.post(UPGRADE, this::upgrade);
+  }
+
+  /** The last 0.4 takes this call as the order to switch. Here there is nothing left to do. */
+  private void upgrade(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    if (gateway.cluster().role() == ReplicatedLog.Role.CATCHING_UP) {
+      // An empty gateway runs this program until it has heard which one its island runs.
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+    }
+    call.json(200, Map.of("switched", true));
   }
 
   private void members(Call call) throws IOException {

@@ -59,6 +59,7 @@ final class Commands {
           SalvageCommand.class,
           VouchCommand.class,
           SkipCommand.class,
+          UpgradeCommand.class,
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,

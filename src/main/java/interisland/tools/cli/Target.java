@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
+import interisland.node.config.NodeConfig;
 import interisland.node.config.OwnNode;
 import interisland.node.convert.LastRelease;
 import interisland.node.site.Site;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -142,6 +144,22 @@ final class Target {
   /** Whether the options name a lab but no island of it. */
   boolean isWholeLab() {
     return lab != null && island == null;
+  }
+
+  /** The config of this machine's node, if the options name no other and that is a relay. */
+  Optional<NodeConfig> ownRelay() {
+    return isOwnNode() && Files.isReadable(config) && !OwnNode.isGateway(config)
+        ? Optional.of(NodeConfig.read(config))
+        : Optional.empty();
+  }
+
+  /** The lab's relays that the options name: all of them, one, or none. */
+  List<Endpoints.Relay> relays() throws IOException {
+    return lab == null
+        ? List.of()
+        : Lab.in(lab).endpoints().relays().stream()
+            .filter(relay -> island == null || relay.name().equals(island))
+            .toList();
   }
 
   /** A client for each island of the lab. */

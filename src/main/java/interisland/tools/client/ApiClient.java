@@ -190,6 +190,21 @@ public final class ApiClient {
     }
   }
 
+  /** Whether the first server's {@code /healthz} answers 200, and lacks this header. */
+  public boolean isReadyWithout(String header) {
+    try {
+      HttpURLConnection connection = open(servers.getFirst().resolve("/healthz"), PROBE_PATIENCE);
+      try {
+        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+            && connection.getHeaderField(header) == null;
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Empty if there is no reply. */
   private OptionalInt status(URI url) {
     try {

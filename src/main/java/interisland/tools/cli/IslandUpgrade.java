@@ -1,0 +1,101 @@
+package interisland.tools.cli;
+
+import interisland.base.health.Refusal;
+import interisland.node.convert.LastRelease;
+import interisland.node.recovery.RecoveryRoutes;
+import interisland.tools.client.ApiClient;
+import interisland.tools.client.ApiException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Orders one island's switch, and follows it while its gateways change their program. */
+final class IslandUpgrade {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** For a gateway to start, or for an election. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** For the rest of the named gateways, once one answers. They normally switch together. */
+  private static final Duration STRAGGLERS = Duration.ofSeconds(10);
+
+  private final ApiClient client;
+  private final Consumer<String> notes;
+
+  IslandUpgrade(ApiClient client, Consumer<String> notes) {
+    this.client = client;
+    this.notes = notes;
+  }
+
+  /** Returns once the island answers on this version, and says whether there was anything to do. */
+  boolean carryOut() throws IOException, InterruptedException {
+    if (client.sendsHeader(LastRelease.HEADER)) {
+      notes.accept("Converting each gateway's state on trial, at " + client.servers().getFirst());
+    }
+    if (!order()) {
+      return false;
+    }
+    notes.accept("The switch is ordered, and goes on even if this command is stopped");
+    awaitSwitch();
+    return true;
+  }
+
+  String name() throws IOException {
+    return client.get("/v1/status").body().path("island").asString();
+  }
+
+  /** The order can be repeated, so it is whenever its outcome is unknown. */
+  private boolean order() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    for (boolean first = true; ; first = false) {
+      try {
+        ApiClient.Reply reply = client.post(RecoveryRoutes.UPGRADE, new byte[0]);
+        return !reply.body().path("switched").asBoolean(false);
+      } catch (IOException failure) {
+        int status = failure instanceof ApiException refusal ? refusal.status() : 0;
+        if (status == HttpURLConnection.HTTP_NOT_FOUND) {
+          throw new Refusal(
+              Refusal.Reason.CONFLICT,
+              "that gateway lacks this package. Install it on every gateway, and restart each");
+        }
+        if ((status != 0 && status != HttpURLConnection.HTTP_UNAVAILABLE)
+            || (first && failure instanceof ConnectException)
+            || System.nanoTime() - deadline > 0) {
+          throw failure;
+        }
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /** A conversion may take any time, so this waits for as long as a gateway still runs 0.4. */
+  private void awaitSwitch() throws IOException, InterruptedException {
+    long converting = System.nanoTime();
+    long noted = converting;
+    while (switched().isEmpty()) {
+      long now = System.nanoTime();
+      if (client.each().stream().anyMatch(node -> node.sendsHeader(LastRelease.HEADER))) {
+        converting = now;
+      } else if (now - converting > PATIENCE.toNanos()) {
+        throw new ConnectException(
+            "the switch is ordered, but no gateway answers. It goes on once a majority runs");
+      }
+      if (now - noted > PATIENCE.toNanos()) {
+        noted = now;
+        notes.accept("Still converting; `interisland status` shows any trouble");
+      }
+      Thread.sleep(PAUSE);
+    }
+    long deadline = System.nanoTime() + STRAGGLERS.toNanos();
+    while (switched().size() < client.servers().size() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  private List<ApiClient> switched() {
+    return client.each().stream().filter(node -> node.isReadyWithout(LastRelease.HEADER)).toList();
+  }
+}
