@@ -67,8 +67,10 @@ class SwitchTest {
   }
 
   private static Blueprint.Island island(String name, int nodes) {
-    String text = "%s. 300 IN SOA ns.test. root.test. 1 60 60 60 60\n%1$s. 300 IN NS ns.test.\n";
-    var own = List.of(new OwnZone(ZoneFiles.parse(text.formatted(name), name), World.DAY));
+    String text =
+        "%s. 300 IN SOA ns.test. root.test. 1 60 60 60 60\n%1$s. 300 IN NS ns.test.\n"
+            .formatted(name);
+    var own = List.of(new OwnZone(ZoneFiles.parse(text, name), World.DAY));
     return new Blueprint.Island(name, nodes, List.of(Name.of(name)), own, List.of(), true);
   }
 
