@@ -236,6 +236,39 @@ class SwitchTest {
   }
 
   @Test
+  void aMemberThatHasMissedTheSwitchStillCountsWhenAnotherLosesItsDisk() {
+    start(3, 9);
+    order();
+    nodes.get(2).kill();
+    await(() -> nodes.subList(0, 2).stream().allMatch(node -> node.hasSwitched() && node.serves()));
+    load(2000);
+    nodes.get(1).kill();
+    nodes.get(1).disk = new MemoryDisk();
+    nodes.forEach(Machine::start);
+    finishSwitch();
+    assertNothingLost();
+  }
+
+  /** It alone shares the last updates with the member that is down. */
+  @Test
+  void aSnapshotFromBeforeTheSwitchDoesNotPassForAMemberThatLags() {
+    start(3, 10);
+    MemoryDisk before = nodes.get(1).disk.snapshot();
+    finishSwitch();
+    load(2000);
+    nodes.get(2).kill();
+    load(2000);
+    nodes.forEach(Machine::kill);
+    nodes.get(1).disk = before;
+    nodes.subList(1, 3).forEach(Machine::start);
+    assertThat(world.runUntil(() -> nodes.stream().anyMatch(Machine::serves), 20_000)).isFalse();
+    assertThat(alarms(nodes.get(1))).contains("untrusted-folder");
+    nodes.get(0).start();
+    finishSwitch();
+    assertNothingLost();
+  }
+
+  @Test
   void aMemberThatAgreedCanFinishWithOnlyOneSwitchedPeer() {
     start(3, 8);
     order();

@@ -22,8 +22,13 @@ import org.slf4j.LoggerFactory;
  *
  * Only the checkpoint and the hand-over are stored, so a node that is killed begins again at the
  * first step. Each member of that majority can always finish, since it has its checkpoint, and a
- * peer that has handed over tells it the agreed digest. So any other node may give up its folder,
- * and be refilled by them.
+ * peer that has handed over tells it the agreed digest. So the switch does not need any other
+ * node's log.
+ *
+ * <p>A node that has missed the final entry has forgotten nothing, and should not need a majority
+ * to come back. It converts its last checkpoint, and the successor takes it for a member that lags.
+ * That state is never built on, since no new log has the entries that follow it. A node whose
+ * folder is untrusted or wrong hands it over empty.
  */
 final class Switch {
   /** The node that switches. */
@@ -74,7 +79,7 @@ final class Switch {
     }
 
     String mark() {
-      return Switched.markOf(entry.position(), digest);
+      return Switched.markOf(entry, digest);
     }
 
     Progress progress() {
@@ -96,6 +101,8 @@ final class Switch {
 
   /** The latest word from a peer that runs the successor, until this node has acted on it. */
   private @Nullable Switched switched;
+
+  private boolean convertingEarlier;
 
   Switch(Member self, Environment around, Peers peers, Conversions conversions, Owner owner) {
     this.self = self;
@@ -132,8 +139,7 @@ final class Switch {
     Attempt now = current();
     Switched answer = switched;
     if (answer != null && hasMissed(answer, now)) {
-      LOG.info("the island has switched without this node, which will be refilled");
-      owner.handOver(null, answer.mark());
+      follow(answer, now == null);
     } else if (now == null || now.busy || (now.failure != null && nanos() - now.retryNanos < 0)) {
       return;
     } else if (now.digest.isEmpty()) {
@@ -146,8 +152,7 @@ final class Switch {
   }
 
   private @Nullable Attempt current() {
-    Mark entry =
-        owner.condition() == Condition.RUNNING && !owner.isAstray() ? owner.finalEntry() : null;
+    Mark entry = isTrusted() ? owner.finalEntry() : null;
     if (attempt != null && !attempt.entry.equals(entry)) {
       if (attempt.converted != null) {
         conversions.discard(attempt.converted);
@@ -171,6 +176,48 @@ final class Switch {
               ? owner.isAstray() || !answer.endsAt(owner.checkpointed())
               : !now.digest.isEmpty() && !now.agreed && !now.mark().equals(answer.mark());
     };
+  }
+
+  private void follow(Switched answer, boolean lags) {
+    if (convertingEarlier) {
+      return;
+    }
+    LOG.info("the island has switched without this node");
+    if (!lags || !isTrusted()) {
+      owner.handOver(null, answer.mark());
+      return;
+    }
+    convertingEarlier = true;
+    var _ =
+        owner
+            .checkpoint(0)
+            .thenCompose(pinned -> convertIfEarlier(pinned, answer))
+            .handle((converted, _) -> converted)
+            .thenAccept(converted -> around.raft().execute(() -> lag(converted, answer)));
+  }
+
+  /** With other voters than the final entry's, it might find a majority of its own. */
+  private CompletableFuture<@Nullable Checkpoint> convertIfEarlier(
+      PinnedCheckpoint pinned, Switched answer) {
+    if (!answer.follows(pinned.manifest().mark())) {
+      pinned.close();
+      return CompletableFuture.completedFuture(null);
+    }
+    return conversions.convert(pinned).thenApply(converted -> converted);
+  }
+
+  /** Without a converted checkpoint, the node is left to be refilled. */
+  private void lag(@Nullable Checkpoint converted, Switched answer) {
+    convertingEarlier = false;
+    if (owner.condition() != Condition.STOPPED) {
+      owner.handOver(isTrusted() ? converted : null, answer.mark());
+    } else if (converted != null) {
+      conversions.discard(converted);
+    }
+  }
+
+  private boolean isTrusted() {
+    return owner.condition() == Condition.RUNNING && !owner.isAstray();
   }
 
   private void prepare(Attempt now) {

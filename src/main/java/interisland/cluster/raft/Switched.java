@@ -6,6 +6,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -29,11 +30,25 @@ record Switched(long cluster, String mark) {
     return new Switched(in.u64(), new String(in.raw(in.remaining()), US_ASCII));
   }
 
-  /** The mark for a final entry's position, and the digest of the state there. */
-  static String markOf(long position, Map<String, Long> digest) {
+  /** The mark for a final entry: its position, its voters, and the digest of the state there. */
+  static String markOf(Mark entry, Map<String, Long> digest) {
     ByteWriter parts = new ByteWriter();
     new TreeMap<>(digest).forEach((part, sum) -> parts.text(part).u64(sum));
-    return position + " " + HexFormat.of().formatHex(Sha256.of(parts.toBytes())) + "\n";
+    return entry.position() + " " + hash(entry.voters()) + " " + hash(parts) + "\n";
+  }
+
+  private static String hash(List<Member> voters) {
+    return hash(Members.writeAll(new ByteWriter(), voters));
+  }
+
+  private static String hash(ByteWriter bytes) {
+    return HexFormat.of().formatHex(Sha256.of(bytes.toBytes()));
+  }
+
+  /** Whether the final entry is later than a checkpoint, and has the same voters. */
+  boolean follows(Mark checkpoint) {
+    return mark.matches("\\d{1,18} " + hash(checkpoint.voters()) + " \\w+\n")
+        && Long.parseLong(mark.substring(0, mark.indexOf(' '))) > checkpoint.position();
   }
 
   boolean endsAt(long position) {
