@@ -86,7 +86,7 @@ class CircularTest {
       for (byte[] datagram : space.recorded) {
         Bundle bundle = Bundle.decode(datagram);
         ByteReader frame = new ByteReader(bundle.payload());
-        if (bundle.source().node() == 1 && frame.u8() == 0x10) {
+        if (bundle.source().node() == 1 && frame.u8() == 0x20) {
           frame.u32();
           frame.varint();
           frame.varint();
@@ -265,7 +265,11 @@ class CircularTest {
   private static void hand(Island island, Packet packet) {
     var arrival = new Arrival("r", 0, 0, packet.toBytes());
     var _ =
-        island.gateways.getFirst().state.propose(new TransportCommand.Receive(0, List.of(arrival)));
+        island
+            .gateways
+            .getFirst()
+            .state
+            .propose(new TransportCommand.Admit(0, List.of(), List.of(), List.of(arrival)));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package interisland.serve.http;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
@@ -23,6 +22,7 @@ import interisland.dtn.stream.Transport;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.partial.Partials;
+import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.ticket.Island;
 import interisland.ticket.TicketIssuer;
@@ -125,10 +125,10 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
         .join();
   }
 
-  /** Takes a reply from Earth, in format 1, that has no sections and refuses this name. */
+  /** Takes a reply from Earth that has no sections and refuses this name. */
   void refuse(String name) {
-    ByteWriter reply = new ByteWriter().u8(1).varint(1).varint(new SystemClock().now()).u8(0);
-    byte[] message = reply.varint(0).varint(1).sized(Name.of(name).wire()).toBytes();
+    byte[] message =
+        new Reply(1, new SystemClock().now(), false, List.of(), List.of(Name.of(name))).toBytes();
     entry(
             () -> {
               Objects.requireNonNull(readers.get(Channel.REPLY)).read("earth", message);
