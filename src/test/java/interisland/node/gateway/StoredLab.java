@@ -31,7 +31,10 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
     RunningLab lab = stopped(name, stored);
     Path folder = lab.lab().folder();
     for (String shared : FormatFixture.SHARED_FILES) {
-      Files.write(folder.resolve(shared), Files.readAllBytes(stored.resolve(shared)));
+      String token = "secret = \"" + lab.endpoints().token() + "\"";
+      Files.writeString(
+          folder.resolve(shared),
+          Files.readString(stored.resolve(shared)).replaceAll("(?m)^secret = .*", token));
     }
     LabClock.create(folder.resolve("lab.shared/clock"), promised.startMs(), 1)
         .skipTo(promised.endMs() + 1000);

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,7 @@ class RichLabIT {
     RichSample.unpack("", folder);
     try (Stream<Path> files = Files.walk(folder, 2)) {
       for (Path file : files.filter(f -> f.toString().matches(".*\\.(toml|json)")).toList()) {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
         Files.writeString(
             file,
             Files.readString(file)

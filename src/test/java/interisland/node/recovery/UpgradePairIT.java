@@ -45,6 +45,7 @@ abstract class UpgradePairIT {
       upgrade(drill, first);
       drill.lab().command("lab", "link", "up", "earth", "tharsis").ok();
       String between = leaveWaiting(drill, "between");
+      drill.awaitAlarm(first, "link-version");
       drill.awaitAlarm(second, "neighbour-switched");
       assertThat(drill.outcome("tharsis-1", "between.earth.")).isEqualTo("nxdomain");
       assertThat(drill.outcome("tharsis-1", "films.library.earth.")).isEqualTo("ok");
