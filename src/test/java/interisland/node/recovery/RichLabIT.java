@@ -156,7 +156,7 @@ class RichLabIT {
             file,
             Files.readString(file)
                 .replace("SAMPLE/lab", folder.toString())
-                .replaceAll("(?m)^zones = .*", ""));
+                .replaceAll("(?m)^zones = \\[[^]]*]", ""));
       }
     }
     Path clock = folder.resolve("lab.shared/clock");
