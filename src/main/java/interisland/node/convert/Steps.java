@@ -11,6 +11,7 @@ final class Steps {
           new StreamsStep(), //
           new SessionsStep(), //
           new RequestsStep(), //
+          new HidingStep(), //
           new RelayStep());
 
   private Steps() {}

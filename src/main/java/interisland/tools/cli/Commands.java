@@ -57,6 +57,7 @@ final class Commands {
           BackupCommand.class,
           RestoreCommand.class,
           SalvageCommand.class,
+          ResumeCommand.class,
           VouchCommand.class,
           SkipCommand.class,
           UpgradeCommand.class,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.origin.suffixes.Resume;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,20 @@ class PrimaryBehindTest {
     assertThat(rig.held().get(EARTH)).isNull();
     rig.rewind("earth.");
     assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+  }
+
+  @Test
+  void noPrimaryIsAskedUntilResume() {
+    rig.replica.entry(rig.suffixes::pause);
+    rig.dialer.requests.clear();
+    publish(11);
+    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
+    assertThat(rig.dialer.requests).isEmpty();
+    assertThat(rig.earth().info().withheld()).isTrue();
+
+    rig.order(Resume.ALL);
+    assertThat(rig.serial()).isEqualTo(11);
+    assertThat(rig.earth().info().withheld()).isFalse();
   }
 
   @Test

@@ -24,6 +24,7 @@ import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Rewind;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.Endings;
@@ -264,13 +265,15 @@ class RestorationTest {
     }
   }
 
-  /** Runs an island of one node from a checkpoint. */
+  /** Runs an island of one node from a checkpoint, and resumes it. */
   private void open(Path checkpoint, Consumer<Island> check) {
     try (RocksDisk disk = newDisk();
         Store store = disk.openCopy(checkpoint.resolve("store"), disk.root().resolve("working"))) {
       replica = new LocalReplica("earth", store, new ZoneTables(), new Scheduler(), () -> epoch);
       Island island = Island.assemble(replica.state, Curves.REAL);
       replica.state.restore(checkpoint, 0, VOTERS);
+      give(Resume.ALL);
+      island.feeds().flush();
       check.accept(island);
     }
   }

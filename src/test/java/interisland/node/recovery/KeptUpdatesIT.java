@@ -157,7 +157,7 @@ class KeptUpdatesIT {
           .ok();
 
       assertThat(lab.command("zone", "remove", "library.earth.", "--island=earth").err())
-          .contains("had moved away before this island was restored");
+          .contains("is held back since this island was restored");
       String export = lab.command("zone", "export", "library.earth.", "--island=earth").ok();
       lab.command("zone", "remove", "library.earth.", "--island=earth").ok();
       lab.command("zone", "add", Files.writeString(drill.file("library"), export), "--island=earth")
@@ -199,6 +199,7 @@ class KeptUpdatesIT {
     drill.kill("earth-1");
     Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
     drill.lab().restart("earth-1");
+    drill.lab().resume("earth");
   }
 
   private static Path farm(Drill drill, int serial, String... records) throws IOException {
