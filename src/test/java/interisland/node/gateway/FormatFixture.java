@@ -149,6 +149,11 @@ class FormatFixture {
   }
 
   static List<String> inbox(ApiClient island) throws IOException {
-    return island.get("/v1/inbox?after=0").body().path("answers").findValuesAsString("ticket");
+    List<String> all = new ArrayList<>();
+    JsonNode page;
+    do {
+      page = island.get("/v1/inbox?after=" + all.size()).body().path("answers");
+    } while (all.addAll(page.findValuesAsString("ticket")));
+    return all;
   }
 }

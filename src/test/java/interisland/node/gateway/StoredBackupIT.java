@@ -37,6 +37,8 @@ class StoredBackupIT {
       assertThat(status(tharsis, "checkpoint.tharsis.")).isEqualTo("ok");
       assertThat(lookUp(tharsis, "tharsis.").path("serial").asLong()).isGreaterThan(LAST_SHOWN);
 
+      // The origin's next heartbeat confirms the replicas.
+      lab.command("lab", "speed", 10).ok();
       eventually(() -> lab.command("adopt", "tharsis", "--accept-loss", "--island=earth").ok());
       eventually(
           () ->

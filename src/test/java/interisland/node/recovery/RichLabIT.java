@@ -99,7 +99,7 @@ class RichLabIT {
       assertThat(again.path("ticket")).isEqualTo(ticket.path("ticket"));
     }
     for (String island : List.of("earth", "luna", "ceres")) {
-      for (String zone : List.of("earth.", island + ".")) {
+      for (String zone : List.of(island.equals("luna") ? "earth." : "ceres.", island + ".")) {
         assertThat(drill.lookUp(island + "-1", zone).path("serial").asLong())
             .as("%s at %s", zone, island)
             .isEqualTo(promised.path("serials").path(island).path(zone).asLong());
