@@ -126,7 +126,7 @@ class RichLabIT {
     drill.add("ceres-1", "new.ceres.");
     drill.await("earth-1", "new.ceres.", "ok");
     for (String name : HIDDEN) {
-      assertThat(drill.lab().dig("tharsis-1", name)).as(name).contains("ANSWER: 0");
+      assertThat(drill.outcome("tharsis-1", name)).as(name).isIn("nxdomain", "pending");
     }
     for (String node : List.of("earth-1", "tharsis-1", "luna-1", "ceres-1")) {
       assertThat(drill.lab().lab().log(node))
