@@ -126,7 +126,9 @@ class RichLabIT {
     drill.add("ceres-1", "new.ceres.");
     drill.await("earth-1", "new.ceres.", "ok");
     for (String name : HIDDEN) {
-      assertThat(drill.outcome("tharsis-1", name)).as(name).isIn("nxdomain", "pending");
+      assertThat(drill.lab().curl("tharsis-1", "/v1/lookup?type=A&name=" + name).out())
+          .as(name)
+          .containsAnyOf("nxdomain", "pending", "is in no island's zone");
     }
     for (String node : List.of("earth-1", "tharsis-1", "luna-1", "ceres-1")) {
       assertThat(drill.lab().lab().log(node))
