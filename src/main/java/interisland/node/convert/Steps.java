@@ -12,6 +12,7 @@ final class Steps {
           new SessionsStep(), //
           new RequestsStep(), //
           new HidingStep(), //
+          new TimelineStep(), //
           new RelayStep());
 
   private Steps() {}
