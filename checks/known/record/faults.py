@@ -467,7 +467,7 @@ class Operator:
             self.order(old, f"zones/remove?zone={zone}", done=[404, 409])
             self.rest(2, 8)
 
-    def backup(self, island):
+    def backup(self, island, *options):
         path = self.lab / f"{island}.{threading.get_ident()}.backup"
         with self.span("backup", island=island) as facts:
             while True:
@@ -475,6 +475,7 @@ class Operator:
                 if not self.command(
                     "backup",
                     path,
+                    *options,
                     "--dir",
                     self.lab,
                     "--island",
@@ -508,6 +509,7 @@ class Operator:
                 self.start(node)
             for node in self.members[island]:
                 self.await_health(node)
+            self.backup(island, "--supersede")
             self.rest(0, 3)
             facts["resumed"] = now()
             self.order(island, "resume?all=true")

@@ -328,14 +328,26 @@ class Judge:
                             "the restored zone is no version since the backup began",
                             f"{zone} at {first}",
                         )
-                    elif first - same[0] < 100_000_000:
-                        self.fail("R4", "the serial did not leap", f"{zone} {same[0]} to {first}")
+                    elif first - self.start_of_life(history, same[0]) <= 100_000_000 or any(
+                        serial >= first and known[0] < span["stopped"]
+                        for serial, known in shown.items()
+                    ):
+                        self.fail(
+                            "R4", "the serial is under its ceiling", f"{zone} {same[0]} to {first}"
+                        )
         self.replaced = {}
         for zone, times in self.committed.items():
             serials, earliest = sorted(times), [NEVER]
             for serial in reversed(serials):
                 earliest.append(min(earliest[-1], times[serial]))
             self.replaced[zone] = serials, earliest[::-1]
+
+    @staticmethod
+    def start_of_life(history, serial):
+        """The first serial since the last restore. A ceiling starts 100 million above it or later."""
+        earlier = sorted(each for each in history.states if each <= serial)
+        leaps = [after for before, after in zip(earlier, earlier[1:]) if after - before > 10**7]
+        return (leaps or earlier[:1])[-1]
 
     def load(self, zone, serial, stamp):
         """A load's step must give the zone as it was exported, and the stamp. That undoes any update since the export."""

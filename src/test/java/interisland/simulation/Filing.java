@@ -41,10 +41,10 @@ final class Filing implements Story {
   private int wanted;
   private boolean closed;
 
-  Filing(Trial trial, SideZones zones) {
+  Filing(Trial trial, SideZones zones, Site home) {
     this.trial = trial;
     this.zones = zones;
-    home = zones.pick(zones.world.sites());
+    this.home = home;
     apex = SideZones.name("filed", home);
     hosts = Workload.below("hosts", apex);
     filed = Workload.below("www", apex);

@@ -34,6 +34,9 @@ final class GivenSerials {
     boolean superseding;
     boolean restored;
 
+    /** Whether the last backup may be of a branch that a rollback has lost. */
+    boolean forked;
+
     Bars.Place now() {
       return given.isEmpty() ? voidBefore : given.lastKey();
     }
@@ -85,9 +88,20 @@ final class GivenSerials {
     of(site).superseding = true;
   }
 
+  /** No copy can know what the lost branch did, but those of the new branch must hold. */
+  void rolledBack(Site site) {
+    of(site).given.clear();
+    of(site).forked = true;
+  }
+
+  void backedUp(Site site) {
+    of(site).forked = false;
+  }
+
   void restored(Site site, Bars.Place copy, List<Renewed> zones) {
     Record record = of(site);
-    for (Renewed zone : copy.compareTo(record.voidBefore) < 0 ? List.<Renewed>of() : zones) {
+    boolean isVoid = record.forked || copy.compareTo(record.voidBefore) < 0;
+    for (Renewed zone : isVoid ? List.<Renewed>of() : zones) {
       for (Map<Name, Integer> serials : record.given.tailMap(copy, false).values()) {
         Integer given = serials.get(zone.apex());
         referee.require(

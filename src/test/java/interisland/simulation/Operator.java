@@ -34,13 +34,14 @@ final class Operator {
   private static final int MAX_RESTORES = 3;
 
   /** It holds at least these tickets. */
-  private record Backup(Path checkpoint, Bars.Place taken, Set<String> tickets) {}
+  private record Backup(Path checkpoint, Bars.Place taken, Set<String> tickets, int number) {}
 
   private final Trial trial;
   private final World world;
   private final Map<Site, Backup> backups = new HashMap<>();
   private @Nullable List<NoisyContact> shortcut;
   private int restores;
+  private int begun;
 
   Operator(Trial trial) {
     this.trial = trial;
@@ -167,6 +168,7 @@ final class Operator {
   }
 
   private void save(Machine machine, Runnable done) {
+    int number = ++begun;
     Set<String> tickets = trial.hosts(machine.site).holders.kept();
     trial.referee.expect(
         machine,
@@ -177,8 +179,9 @@ final class Operator {
                 new Bars.Place(machine.gateway().island().state().epoch(), pinned.position());
             backups.merge(
                 machine.site,
-                new Backup(copy(pinned.folder()), taken, tickets),
-                (one, other) -> one.taken.compareTo(other.taken) > 0 ? one : other);
+                new Backup(copy(pinned.folder()), taken, tickets, number),
+                (one, other) -> one.number > other.number ? one : other);
+            trial.givenSerials.backedUp(machine.site);
             trial.referee.note(machine + " is backed up");
             done.run();
           }
@@ -206,7 +209,7 @@ final class Operator {
       return false;
     }
     var taken = new Bars.Place(salvaged.epoch(), salvaged.position());
-    restore(site, new Backup(copy(salvaged.checkpoint()), taken, Set.of()), List.of(survivor));
+    restore(site, new Backup(copy(salvaged.checkpoint()), taken, Set.of(), 0), List.of(survivor));
     return true;
   }
 

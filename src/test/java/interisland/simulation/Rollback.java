@@ -42,6 +42,9 @@ final class Rollback {
     if (trial.stories.stream().noneMatch(Move.class::isInstance)) {
       trial.stories.add(new Move(zones));
     }
+    if (trial.stories.stream().noneMatch(Filing.class::isInstance)) {
+      trial.stories.add(new Filing(trial, zones, origin));
+    }
     await(forked::prepare);
     world.runUntil(() -> !trial.faults.isChangingMembers(origin), 60_000);
     new Convergence(trial).await(() -> {});
@@ -72,7 +75,12 @@ final class Rollback {
 
   private void rollBack(Map<Machine, MemoryDisk> copies) {
     trial.referee.note(origin.name() + " goes back to those copies");
-    trial.referee.judgeOnly(EnumSet.of(Invariant.FORGOTTEN_IS_NOT_REMOVED, Invariant.NO_CRASH));
+    trial.referee.judgeOnly(
+        EnumSet.of(
+            Invariant.FORGOTTEN_IS_NOT_REMOVED,
+            Invariant.RESTORE_PASSES_EVERY_SERIAL,
+            Invariant.LOAD_UNDOES_NO_UPDATE,
+            Invariant.NO_CRASH));
     world.space.tap = (_, _) -> {};
     trial.faults.heal();
     origin.machines().forEach(Machine::kill);
@@ -80,6 +88,7 @@ final class Rollback {
     copies.forEach((machine, copy) -> machine.disk = copy);
     origin.machines().forEach(Machine::start);
     forked.rolledBack();
+    trial.givenSerials.rolledBack(origin);
   }
 
   /** One branch. An island may be cut off meanwhile, and another than the origin restored. */

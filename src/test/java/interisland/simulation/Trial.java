@@ -95,7 +95,7 @@ final class Trial {
             () -> new Catalog(sideZones, servers),
             () -> new Overriding(sideZones),
             () -> new Delegating(sideZones),
-            () -> new Filing(this, sideZones))) {
+            () -> new Filing(this, sideZones, sideZones.pick(world.sites())))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());
       }
