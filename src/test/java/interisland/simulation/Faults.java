@@ -2,7 +2,10 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.MalformedException;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.folder.DataFolder;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -173,7 +176,16 @@ final class Faults {
       case FULL_DISK -> {
         MemoryDisk disk = machine.disk;
         disk.setFreeBytes(random.nextBoolean() ? 0 : 100 << 20);
-        undo(machine + " has room", () -> disk.setFreeBytes(ROOMY_BYTES));
+        boolean copied = hasSecondCopies(disk);
+        undo(
+            machine + " has room",
+            () -> {
+              disk.setFreeBytes(ROOMY_BYTES);
+              trial.referee.require(
+                  !copied || hasSecondCopies(disk) || !hasCheckpoint(disk),
+                  Invariant.NOTHING_IS_THROWN_AWAY,
+                  () -> machine + " has a checkpoint without its second copies");
+            });
       }
       case MEMBER_CHANGE -> changeMembers(machine);
       case LINK_OUTAGE -> {
@@ -322,5 +334,20 @@ final class Faults {
             noted.run();
           }
         });
+  }
+
+  /** Whether the newest checkpoint has every second copy that it needs. */
+  private static boolean hasSecondCopies(MemoryDisk disk) {
+    DataFolder data = new DataFolder(disk);
+    return hasCheckpoint(disk) && data.twins().cover(data.newestCheckpoint());
+  }
+
+  private static boolean hasCheckpoint(MemoryDisk disk) {
+    try {
+      var _ = new DataFolder(disk).newestCheckpoint();
+      return true;
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
   }
 }
