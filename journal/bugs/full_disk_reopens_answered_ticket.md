@@ -24,4 +24,4 @@ The script later failed in another way. With room on the disk and no alarm, an u
 
 **Fix.** `Applier`, which tells a command's failure from the disk's, now says so. Nothing is inferred.
 
-**Test.** `FailedCommandTest.aCommandThatMetAFullDiskIsNotHeldAfterwards`. Without the fix its second command is refused.
+**Test.** `FailedCommandTest.aCommandThatMetAFullDiskIsNotHeldAfterwards`. Without the fix its last update is refused. The first version of the test passed on 0.4.0 too, since a replay takes no virtual time. It now stalls the replay for a second.

@@ -143,25 +143,30 @@ class FailedCommandTest {
         .ledger()
         .listen(
             new Ledger.Listener() {
-              private int failures;
+              private int commits;
 
               @Override
               public void committed(Name apex, Head before, Ledger.Owners owners) {
-                // The second failure comes in the replay, which so takes a while.
-                if (failures++ < 2) {
+                if (++commits == 2) {
                   throw new UncheckedIOException(new IOException("no space left on device"));
+                }
+                if (commits == 3) {
+                  // The replay takes a second.
+                  node.stallState();
+                  world.outside.schedule(1000, node::resume);
                 }
               }
 
               @Override
               public void replaced(Name apex) {}
             });
+    assertThat(world.await(add(node, "before")).count()).isOne();
     var _ = add(node, "first");
     assertThat(
             world.runUntil(
                 () ->
                     node.gateway().island().state().view().zones().get(EARTH).head().sequence()
-                        == 1,
+                        == 2,
                 30_000))
         .isTrue();
     world.run(500);
