@@ -106,9 +106,7 @@ final class Hiding {
       published.remove(
           Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    Feed own = registry.get().own();
-    own.state.hideOrders++;
-    publisher.beat(own);
+    publisher.hid(registry.get().own());
   }
 
   /** The patterns that hide anything at or below a suffix, cut down to it. */
