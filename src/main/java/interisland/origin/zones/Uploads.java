@@ -6,6 +6,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.origin.serial.Numbering;
 import interisland.zone.journal.Ledger;
 import java.util.HashMap;
 import java.util.Map;
@@ -67,8 +68,7 @@ public final class Uploads {
     add(apex, before, part, last, null);
   }
 
-  void add(
-      Name apex, Upload before, byte[] part, boolean last, Endings.@Nullable Numbering numbering) {
+  void add(Name apex, Upload before, byte[] part, boolean last, @Nullable Numbering numbering) {
     ZoneAssembly assembly = take(apex, before, part, last, numbering);
     keep(apex, before, part, last, assembly);
     replica.background().execute(assembly::help);
@@ -81,7 +81,7 @@ public final class Uploads {
 
   /** Gives the assembly of all the parts up to and including this one. */
   ZoneAssembly take(
-      Name apex, Upload before, byte[] part, boolean last, Endings.@Nullable Numbering numbering) {
+      Name apex, Upload before, byte[] part, boolean last, @Nullable Numbering numbering) {
     if (before.parts() == 0) {
       replica.store().deletePrefix(partsPrefix.apply(apex).toBytes());
     }
@@ -97,8 +97,7 @@ public final class Uploads {
     buildings.put(apex, new Building(after, last, assembly));
   }
 
-  ZoneAssembly assemblyAt(
-      Name apex, Upload upload, boolean whole, Endings.@Nullable Numbering numbering) {
+  ZoneAssembly assemblyAt(Name apex, Upload upload, boolean whole, @Nullable Numbering numbering) {
     Building known = buildings.remove(apex);
     if (known != null
         && known.upload().equals(upload)

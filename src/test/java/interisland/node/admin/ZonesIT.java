@@ -95,7 +95,7 @@ class ZonesIT {
                 .containsPattern("waiting: +none"));
 
     at("earth", "update", "--zone", "farm.earth.", "--add", "pen.farm.earth. 60 A 10.0.0.3").ok();
-    assertThat(at("earth", "zone", "load", file).err()).contains("may lack later updates");
+    assertThat(at("earth", "zone", "load", file).err()).contains("may undo updates");
     assertThat(lab.dig("earth-1", "pen.farm.earth.")).contains("10.0.0.3");
     assertThat(at("earth", "zone", "load", file, "--force").ok()).contains("serial 10");
 

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import interisland.serve.http.Call;
 import interisland.tools.client.ApiException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,18 +87,18 @@ class OrdersIT {
     }
   }
 
-  /** A file at the zone's own serial is loaded only over that very version, so it loses nothing. */
+  /** An export is loaded only over the last update that it has seen, so it loses nothing. */
   @Test
   void aLoadThatRacesUpdatesIsRefusedOrLosesNone() throws Exception {
     try (Drill drill = Drill.alone("racing-load", 3)) {
-      String tsig = drill.lab().endpoints().tsig();
       int loaded = 0;
       int refused = 0;
       for (int round = 0; round < 40 || ((loaded == 0 || refused == 0) && round < 400); round++) {
-        String zone =
-            drill
-                .lab()
-                .dig("earth-1", "-y", tsig, "earth.", "AXFR", "+onesoa", "+noall", "+answer");
+        String zone;
+        try (InputStream export =
+            drill.client("earth-1").download("/v1/admin/zones/export?zone=earth.", Call.PATIENCE)) {
+          zone = new String(export.readAllBytes(), UTF_8);
+        }
         byte[] file = (zone + "file" + round + ".earth. 60 IN A 10.0.0.1\n").getBytes(UTF_8);
         String name = "update" + round + ".earth.";
         long delayNanos = round % 20 * 500_000L;
@@ -117,7 +119,7 @@ class OrdersIT {
         if (refusal == null) {
           loaded++;
         } else {
-          assertThat(refusal).hasMessageContaining("may lack later updates");
+          assertThat(refusal).hasMessageContaining("may undo updates");
           refused++;
         }
       }

@@ -1,0 +1,64 @@
+package interisland.node.recovery;
+
+import static interisland.tools.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.tools.lab.RunningLab;
+import interisland.tools.lab.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** The operator's steps around a serial's ceiling, on real processes. */
+class CeilingsIT {
+  private static final long DATE = 2027010500;
+
+  @Test
+  void aJumpNeedsASupersedingBackupOnceThereIsABackupAndARestorePassesIt() throws Exception {
+    try (Drill drill = Drill.alone("ceilings", 3)) {
+      RunningLab lab = drill.lab();
+      Path backup = drill.file("earth.backup");
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      lab.command("zone", "load", farm(drill, 500_000_000)).ok();
+      lab.command("backup", backup).ok();
+      String remedy = "--serial=farm.earth.=" + DATE;
+      assertThat(lab.command("zone", "load", farm(drill, DATE)).err())
+          .contains("above its ceiling", "--supersede --serial farm.earth.=" + DATE);
+      assertThat(lab.command("backup", backup, remedy).err()).contains("needs --supersede");
+      assertThat(lab.command("backup", backup, "--supersede", "--serial=fram.earth.=1").err())
+          .contains("fram.earth., which has no ceiling");
+
+      drill.kill("earth-3");
+      assertThat(lab.command("backup", backup, "--supersede", remedy).err())
+          .contains("earth-3 did not answer");
+      lab.restart("earth-3");
+      assertThat(lab.command("backup", backup, "--supersede", remedy).ok())
+          .contains("earlier backups are void");
+      lab.command("zone", "load", farm(drill, DATE)).ok();
+
+      drill.kill("earth-1", "earth-2", "earth-3");
+      Shell.interisland(
+              "restore",
+              backup,
+              drill.config("earth-1"),
+              drill.config("earth-2"),
+              drill.config("earth-3"),
+              "--replace")
+          .ok();
+      lab.restart("earth-1", "earth-2", "earth-3");
+      lab.resume("earth");
+      assertThat(drill.add("earth-1", "barn.farm.earth.")).isGreaterThan(DATE);
+      drill.awaitAlarm("earth-2", "serial-ceiling");
+      lab.command("backup", backup, "--supersede").ok();
+      eventually(() -> assertThat(drill.alarms("earth-2")).doesNotContain("serial-ceiling"));
+    }
+  }
+
+  private static Path farm(Drill drill, long serial) throws IOException {
+    return Files.writeString(
+        drill.file("farm.zone"),
+        "$ORIGIN farm.earth.\n$TTL 60\n@ SOA ns.earth. ops.earth. %d 600 60 3600 60\n@ NS ns.earth.\n"
+            .formatted(serial));
+  }
+}

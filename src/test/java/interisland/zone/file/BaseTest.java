@@ -1,0 +1,73 @@
+package interisland.zone.file;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An export's base survives the ways in which people save files, or its loss is named. */
+class BaseTest {
+  private static final Base BASE = new Base(-5, 0xabcdef0123456789L);
+  private static final String ZONE = "earth. 60 SOA ns a 7 1 1 1 1\nearth. 60 NS ns.test.\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "; interisland: base %s\n%s",
+        "\uFEFF; interisland: base %s\n%s",
+        "; interisland: base %s\r\n%s",
+        "; interisland: base %s\r%s",
+        "; interisland: base %s \t\n%s",
+        "; Mine, not yours: é\n\n  ;;interisland:base\t%s ; do not touch\n%s",
+        "; INTERISLAND: BASE %S (from Monday, café)\n%s",
+        "; interisland: hidden\n; interisland: base %s\n%s",
+        "%2$s; interisland: base %1$s",
+        "; interisland: base %1$s\n%2$s; interisland: base %1$s\n"
+      })
+  void itIsReadHoweverTheFileWasSaved(String layout) {
+    assertThat(baseOf(layout.formatted(BASE, ZONE))).isEqualTo(BASE);
+  }
+
+  @Test
+  void otherTextNamesNone() {
+    assertThat(baseOf(ZONE)).isNull();
+    assertThat(baseOf("; was interisland: base " + BASE + "\n" + ZONE)).isNull();
+    assertThat(baseOf("; interisland: based on Monday's\n" + ZONE)).isNull();
+    assertThat(baseOf(ZONE + "t.earth. 60 TXT \"" + Base.MARK + BASE + "\"")).isNull();
+  }
+
+  @Test
+  void aDamagedCommentIsNamedWithItsLine() {
+    assertThatThrownBy(() -> baseOf(ZONE + Base.MARK + "7-abcdef"))
+        .hasMessageContainingAll("test:3", "'7-abcdef' is not a base", "or delete it");
+    assertThatThrownBy(
+            () ->
+                ZoneFiles.parse(
+                    ("\uFEFF" + Base.MARK + BASE + "\n" + ZONE).getBytes(UTF_16LE), "test"))
+        .hasMessageContaining("not UTF-16");
+  }
+
+  @Test
+  void soIsAMixtureOfTwoExports(@TempDir Path folder) throws IOException {
+    String other = Base.MARK + new Base(9, 9) + "\n";
+    assertThatThrownBy(() -> baseOf(Base.MARK + BASE + "\n" + ZONE + other))
+        .hasMessageContaining("two bases");
+    Files.writeString(folder.resolve("part"), other);
+    Path file =
+        Files.writeString(folder.resolve("all"), Base.MARK + BASE + "\n" + ZONE + "$INCLUDE part");
+    assertThatThrownBy(() -> ZoneFiles.read(file)).hasMessageContaining("two bases");
+  }
+
+  private static @Nullable Base baseOf(String text) {
+    return ZoneFiles.parseText(text.getBytes(UTF_8), "test").base();
+  }
+}
