@@ -26,7 +26,7 @@ class StoredFolderIT {
       Path backup = stored.resolve("switched");
       lab.command("backup", backup, "--island=tharsis").ok();
       assertThat(BackupFile.check(backup).isFromBeforeSwitch()).isFalse();
-      StoredFormatsTest.checkBackup(backup, stored, List.of("checkpoint", "log"));
+      StoredFormatsTest.checkBackup(backup, stored, List.of("checkpoint", "log"), 3);
     }
   }
 }

@@ -67,7 +67,7 @@ class StoredFormatsTest {
   void theBackupGivesZonesHistoryAndTickets(Path sample) throws IOException {
     Release.LAST.require();
     Samples.unpack(sample, folder);
-    checkBackup(folder.resolve("backup"), folder, List.of("checkpoint"));
+    checkBackup(folder.resolve("backup"), folder, List.of("checkpoint"), 0);
   }
 
   @ParameterizedTest
@@ -157,15 +157,20 @@ class StoredFormatsTest {
     }
   }
 
-  /** Checks a backup of a sample's Tharsis, whose own zone has had these labels added. */
-  static void checkBackup(Path backup, Path scratch, List<String> added) throws IOException {
+  /**
+   * Checks a backup of a sample's Tharsis, whose own zone has had these labels added.
+   *
+   * @param askedAgain how many names it may have requested again since its switch
+   */
+  static void checkBackup(Path backup, Path scratch, List<String> added, int askedAgain)
+      throws IOException {
     BackupFile.open(backup, scratch.resolve("opened"));
     try (RocksDisk disk = new RocksDisk(scratch.resolve("disk"))) {
-      open(disk, scratch.resolve("opened"), island -> check(island, added));
+      open(disk, scratch.resolve("opened"), island -> check(island, added, askedAgain));
     }
   }
 
-  private static void check(Island island, List<String> added) {
+  private static void check(Island island, List<String> added, int askedAgain) {
     assertThat(island.ledger().history(THARSIS, 0, 1 << 20))
         .map(step -> step.delta().adds().getFirst().toString())
         .isEqualTo(added.stream().map(label -> label + ".tharsis. 60 IN A 10.9.9.9").toList());
@@ -180,7 +185,8 @@ class StoredFormatsTest {
         .contains("10.0.1.12");
     assertThat(island.tickets().open()).isEqualTo(added.size());
     assertThat(island.tickets().issued()).isEqualTo(added.size() + 1);
-    assertThat(island.partials().requestsSent()).isEqualTo(added.size() + 1);
+    assertThat(island.partials().requestsSent() - (added.size() + 1))
+        .isBetween(0L, (long) askedAgain);
     assertThat(island.feeds().status().subscribers())
         .singleElement()
         .matches(earth -> earth.backlogBytes() > 0);
