@@ -31,6 +31,13 @@ public record ZoneInfo(
     return origin + " replies";
   }
 
+  /**
+   * The name under which {@link Zones#confirmedAt} keeps how far an origin's clock may be ahead.
+   */
+  public static String aheadSource(String origin) {
+    return origin + " ahead";
+  }
+
   public ZoneInfo(String origin, long staleAfterMs, long confirmedAt, boolean behind) {
     this(origin, staleAfterMs, confirmedAt, behind, false);
   }

@@ -386,13 +386,11 @@ class ClockTest {
 
   /** The plan shows nothing of this wait. */
   @Test
-  @KnownBug("fast-clock-in-unplanned-cut")
   void anAnswerIsAsOldAsItsUnplannedWaitAtARelay() {
     waitUnplannedAtARelay(24);
   }
 
   @Test
-  @KnownBug("fast-clock-in-unplanned-cut")
   void soItIsIfItsStatedTimeHasPassedWhenItArrives() {
     waitUnplannedAtARelay(10);
   }
@@ -412,9 +410,7 @@ class ClockTest {
     Machine tharsis = first(world, "tharsis");
     assertThat(world.runUntil(() -> lookUp(tharsis).status() == Answer.Status.OK, 60_000)).isTrue();
     world.run(2000);
-    assertThat(lookUp(tharsis).zones().getFirst().ageMs())
-        .as("fast-clock-in-unplanned-cut")
-        .isGreaterThan(19 * World.HOUR);
+    assertThat(lookUp(tharsis).zones().getFirst().ageMs()).isGreaterThan(19 * World.HOUR);
   }
 
   private static void addWww(World world) {

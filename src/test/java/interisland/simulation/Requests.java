@@ -42,6 +42,7 @@ final class Requests {
   private static final int REPLY = 3;
   private static final int LAST_PIECE = 0x08;
   private static final int RENEWED = 0x10;
+  private static final int TIMED = 0x20;
 
   /**
    * Set once held names may have been dropped. Until then, none that is held is asked for again.
@@ -125,6 +126,9 @@ final class Requests {
     int channel = kind & 7;
     Stream stream = new Stream(sender, to, channel, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
     if (channel == BULK || channel == REQUEST || channel == REPLY) {
+      if ((kind & TIMED) != 0) {
+        var _ = streamFrame.varint();
+      }
       long number = streamFrame.varint();
       byte[] piece =
           new ByteWriter()

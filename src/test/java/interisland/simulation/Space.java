@@ -69,6 +69,7 @@ public final class Space {
   private final Map<String, Direction> directions = new LinkedHashMap<>();
   private final Map<String, Station> stations = new HashMap<>();
   private final Map<String, Long> lastArrival = new HashMap<>();
+  private final Map<String, Long> lastDeparture = new HashMap<>();
 
   Space(World world, List<NoisyContact> contacts) {
     this.world = world;
@@ -126,6 +127,11 @@ public final class Space {
     return lastArrival.getOrDefault(party, World.START);
   }
 
+  /** The mission time at which a datagram last left a party on a link that was up. */
+  long lastDeparture(String party) {
+    return lastDeparture.getOrDefault(party, World.START);
+  }
+
   void attach(String party, Station station) {
     stations.put(party, station);
   }
@@ -152,6 +158,9 @@ public final class Space {
     tap.accept(direction.from, datagram);
     direction.bytes += ConvergenceLayer.isSpare(datagram) ? 0 : datagram.length;
     direction.model.setDown(direction.down);
+    if (!direction.down) {
+      lastDeparture.put(direction.from, world.now());
+    }
     int aim = direction.aim;
     Runnable arrive =
         () -> {

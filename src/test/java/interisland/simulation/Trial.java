@@ -125,6 +125,7 @@ final class Trial {
   Tally play() {
     try {
       world.start();
+      Freshness freshness = new Freshness(this);
       load(random.nextInt(4000, 10_000), true);
       faults.heal();
       referee.note("the faults have ended");
@@ -136,6 +137,7 @@ final class Trial {
         case 4 -> new Extremes(this).largeNames();
         case 5 -> new Extremes(this).hotWildcard();
         case 6, 7 -> new Blackout(this).play();
+        case 11, 12 -> freshness.playFastClocks();
         case 8, 9, 10 -> new Absence(this).play();
         default -> {}
       }

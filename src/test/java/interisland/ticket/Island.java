@@ -81,6 +81,7 @@ public final class Island implements ZoneLists {
   public final Set<Name> forked = new TreeSet<>();
   public final Set<Name> listed = new TreeSet<>();
   public long adoptedEpoch = LocalReplica.EPOCH;
+  public long clockErrorMs;
   private final String name;
 
   public Island(World world, String name) {
@@ -89,7 +90,9 @@ public final class Island implements ZoneLists {
 
   Island(World world, String name, Store store) {
     this.name = name;
-    replica = new LocalReplica(name, store, zones, world.scheduler, world.clock);
+    replica =
+        new LocalReplica(
+            name, store, zones, world.scheduler, () -> world.clock.now() + clockErrorMs);
     ledger = new StoredLedger(replica.state.store(), zones);
     transport = world.network.join(replica);
     partials = replica.state.add(new Partials(replica.state, ledger, transport, this));

@@ -365,6 +365,17 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
+  public long preciseElapsed() {
+    return timekeeper.elapsedAt(time());
+  }
+
+  @Override
+  public long toleranceMs() {
+    requireOwner.run();
+    return timekeeper.toleranceMs();
+  }
+
+  @Override
   public boolean mayExpire(long spanMs) {
     return timekeeper.hasCounted(spanMs);
   }

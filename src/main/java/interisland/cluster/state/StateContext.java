@@ -30,6 +30,12 @@ public interface StateContext {
   /** The {@linkplain MissionClock#elapsed elapsed time} of the command being applied. */
   long elapsed();
 
+  /** The same to the millisecond, for measuring waits. It may step back by {@link #toleranceMs}. */
+  long preciseElapsed();
+
+  /** The mission time by which clocks that agree may differ. */
+  long toleranceMs();
+
   /**
    * Whether a leader may order the expiry of what is this old. Stamps from before format 2 are by
    * the clock, which may have been wrong when elapsed time began, so they get the whole span anew.

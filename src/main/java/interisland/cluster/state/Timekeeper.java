@@ -37,6 +37,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private static final String ALARM = "wrong-clock";
   private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
   private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
+  private static final byte[] TOLERANCE = Keyspace.CLOCK.key(4).toBytes();
   private static final int FIRST_REPORTS = 3;
   private static final long LOOK_MS = 500;
   private static final long DOUBT_LOOK_MS = 10;
@@ -51,6 +52,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private final ClockPoll poll = new ClockPoll();
   private volatile @Nullable AgreedTime agreed;
   private long upgradedAt = Long.MIN_VALUE;
+  private long toleranceMs = AgreedTime.TOLERANCE_MS;
   private @Nullable Own own;
   private volatile @Nullable Own reporting;
 
@@ -106,6 +108,19 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   long elapsed() {
     AgreedTime known = agreed;
     return known == null ? state.time() : known.elapsed();
+  }
+
+  /** The agreed elapsed time moves in steps. Between two, mission time shows how far it has got. */
+  long elapsedAt(long time) {
+    AgreedTime known = agreed;
+    return known == null
+        ? time
+        : Math.clamp(time - known.offset(), known.elapsed(), known.elapsed() + toleranceMs);
+  }
+
+  /** As last reported. It depends on the speed of a lab's clock. */
+  long toleranceMs() {
+    return toleranceMs;
   }
 
   /** Whether so long has passed since the upgrade to format 2, if there was one. */
@@ -233,6 +248,10 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   }
 
   private void count(AgreedTime.Reading reading, AgreedTime known) {
+    if (reading.tolerance() != toleranceMs) {
+      toleranceMs = reading.tolerance();
+      state.store().put(TOLERANCE, Cbor.encode(toleranceMs));
+    }
     Own node = reporting;
     if (node == null) {
       return;
@@ -274,6 +293,8 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   public void reload() {
     byte[] upgraded = state.store().get(UPGRADED_AT);
     upgradedAt = upgraded == null ? Long.MIN_VALUE : Cbor.decode(upgraded, Long.class);
+    byte[] tolerance = state.store().get(TOLERANCE);
+    toleranceMs = tolerance == null ? AgreedTime.TOLERANCE_MS : Cbor.decode(tolerance, Long.class);
     byte[] saved = state.store().get(KEY);
     use(saved == null ? null : Cbor.decode(saved, AgreedTime.class));
   }

@@ -27,7 +27,9 @@ final class Outgoing {
             fragment.number(),
             fragment.last(),
             new byte[0]);
-    byte[] head = new StreamFrame(streamFrame.epoch(), streamFrame.theirEpoch(), empty).toBytes();
+    byte[] head =
+        new StreamFrame(streamFrame.epoch(), streamFrame.theirEpoch(), streamFrame.time(), empty)
+            .toBytes();
     return new ByteWriter()
         .u32(keyIds)
         .text(to)

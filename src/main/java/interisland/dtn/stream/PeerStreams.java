@@ -99,6 +99,8 @@ final class PeerStreams {
   /** The mission time of our first message after that, or 0. */
   public long unansweredSince;
 
+  public Timeliness timeliness = new Timeliness();
+
   public List<Streams> channels = List.of();
 
   /** What our stream frames give as our epoch. */

@@ -139,7 +139,11 @@ final class Reassembly {
             run.getLast().fragment.last(),
             bytes.toBytes());
     StreamFrame streamFrame =
-        new StreamFrame(first.streamFrame.epoch(), first.streamFrame.theirEpoch(), whole);
+        new StreamFrame(
+            first.streamFrame.epoch(),
+            first.streamFrame.theirEpoch(),
+            first.streamFrame.time(),
+            whole);
 
     runs.add(new Run(first.from, run.size(), streamFrame.toBytes()));
   }

@@ -13,12 +13,14 @@ import java.util.List;
  *
  * @param epoch the sender's
  * @param theirEpoch the receiver's as the sender knows it, or 0 before it has heard any
+ * @param time the sender's mission time, for the receiver's {@link Echo}, or 0
  */
-record StreamFrame(long epoch, long theirEpoch, Body body) {
+record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
   private static final int KEY_FRAME = 6;
   private static final int ACK = 7;
   private static final int LAST = 0x08;
   private static final int RENEWED = 0x10;
+  private static final int TIMED = 0x20;
 
   /** The context in which stream frames are sealed. */
   static byte[] context() {
@@ -54,13 +56,13 @@ record StreamFrame(long epoch, long theirEpoch, Body body) {
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
     switch (body) {
-      case Piece fragment -> write(out, fragment);
+      case Piece fragment -> write(begin(out, flags(fragment)), fragment);
       case KeyFrame cover -> {
-        cover.chain().write(out.u8(KEY_FRAME));
-        write(out, cover.head());
+        cover.chain().write(begin(out, KEY_FRAME));
+        write(out.u8(flags(cover.head())), cover.head());
       }
       case Ack ack -> {
-        out.u8((ack.renewed() ? RENEWED : 0) | ACK);
+        begin(out, (ack.renewed() ? RENEWED : 0) | ACK);
         ack.channels().forEach(out::sized);
         ack.settled().forEach(out::varint);
       }
@@ -68,13 +70,18 @@ record StreamFrame(long epoch, long theirEpoch, Body body) {
     return out.toBytes();
   }
 
+  private ByteWriter begin(ByteWriter out, int flags) {
+    return time == 0 ? out.u8(flags) : out.u8(flags | TIMED).varint(time);
+  }
+
+  private static int flags(Piece fragment) {
+    return (fragment.renewed() ? RENEWED : 0)
+        | (fragment.last() ? LAST : 0)
+        | fragment.channel().code();
+  }
+
   private static void write(ByteWriter out, Piece fragment) {
-    out.u8(
-            (fragment.renewed() ? RENEWED : 0)
-                | (fragment.last() ? LAST : 0)
-                | fragment.channel().code())
-        .varint(fragment.number())
-        .raw(fragment.bytes());
+    out.varint(fragment.number()).raw(fragment.bytes());
   }
 
   static StreamFrame read(byte[] bytes) {
@@ -82,18 +89,19 @@ record StreamFrame(long epoch, long theirEpoch, Body body) {
     long epoch = in.varint();
     long theirEpoch = in.varint();
     int flags = in.u8();
+    long time = (flags & TIMED) == 0 ? 0 : Echo.time(in);
     boolean renewed = (flags & RENEWED) != 0;
     int kind = flags & ACK;
     if (kind == ACK) {
       List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> in.sized()).toList();
       List<Long> settled = StreamState.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
-      return new StreamFrame(epoch, theirEpoch, new Ack(renewed, channels, settled));
+      return new StreamFrame(epoch, theirEpoch, time, new Ack(renewed, channels, settled));
     }
     if (kind == KEY_FRAME) {
       Chain chain = Chain.read(in, StreamState.MAX_MESSAGE_FRAGMENTS);
-      return new StreamFrame(epoch, theirEpoch, new KeyFrame(readPiece(in.u8(), in), chain));
+      return new StreamFrame(epoch, theirEpoch, time, new KeyFrame(readPiece(in.u8(), in), chain));
     }
-    return new StreamFrame(epoch, theirEpoch, readPiece(flags, in));
+    return new StreamFrame(epoch, theirEpoch, time, readPiece(flags, in));
   }
 
   private static Piece readPiece(int flags, ByteReader in) {

@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +47,16 @@ final class StreamState {
   /** Fragments further ahead of delivery, about 2.6 GB, are dropped and come again. */
   static final long MAX_AHEAD = 2_000_000;
 
-  /** Room is left for the largest node numbers, epochs and fragment numbers. */
+  /** Room is left for the largest node numbers, epochs, time and fragment numbers. */
   static final int PIECE_BYTES = Packet.MAX_BYTES - 12 - Keyring.SEAL_OVERHEAD_BYTES - 26;
 
   static final int MAX_MESSAGE_FRAGMENTS =
       1 + Math.ceilDiv(Transport.MAX_MESSAGE_BYTES, Multicast.PIECE_BYTES);
   private static final int ACK_BYTES_PER_CHANNEL = 200;
+
+  /** What comes on these may be answered with an {@link Echo} before any acknowledgement is. */
+  private static final Set<Transport.Channel> ASKING =
+      EnumSet.of(Transport.Channel.CONTROL, Transport.Channel.REQUEST, Transport.Channel.BULK);
 
   private static final int LEAST_WORK = 256;
 
@@ -314,6 +320,9 @@ final class StreamState {
       }
       return;
     }
+    if (streamFrame.time() != 0) {
+      them.timeliness.heard(streamFrame.time(), replica);
+    }
     switch (streamFrame.body()) {
       case StreamFrame.Piece fragment -> fragments.accept(them, fragment);
       case StreamFrame.KeyFrame cover -> {
@@ -447,7 +456,11 @@ final class StreamState {
   }
 
   private StreamFrame streamFrame(PeerStreams them, StreamFrame.Body body) {
-    return new StreamFrame(them.announcedEpoch(), them.theirEpoch, body);
+    boolean timed =
+        body instanceof StreamFrame.Ack
+            || (body instanceof StreamFrame.Piece fragment && ASKING.contains(fragment.channel()));
+    return new StreamFrame(
+        them.announcedEpoch(), them.theirEpoch, timed ? replica.time() : 0, body);
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {

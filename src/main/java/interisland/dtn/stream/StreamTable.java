@@ -125,6 +125,7 @@ final class StreamTable {
     them.channels = freshStreams();
     them.outgoingRenewed = outgoingRenewed;
     them.owesRestart = true;
+    them.timeliness = new Timeliness();
   }
 
   void restartIncoming(PeerStreams them, boolean renewed) {

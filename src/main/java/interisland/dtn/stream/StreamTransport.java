@@ -210,6 +210,21 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public Echo echo(String to) {
+    return correspondents.change(to).timeliness.echo(replica);
+  }
+
+  @Override
+  public long writtenAfter(String from, Echo echo) {
+    return correspondents.change(from).timeliness.writtenAfter(echo, from, routes(), replica);
+  }
+
+  @Override
+  public void foundedWith(String island) {
+    correspondents.change(island).timeliness.foundedTogether(replica.time());
+  }
+
+  @Override
   public Set<String> silent() {
     return custody.silent();
   }

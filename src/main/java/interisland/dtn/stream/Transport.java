@@ -130,6 +130,18 @@ public interface Transport {
     return OptionalLong.empty();
   }
 
+  /** What a message to that island says of when it is written. Only while a command is applied. */
+  Echo echo(String to);
+
+  /**
+   * The earliest mission time here at which that island can have written the message with this
+   * echo, whatever its wall clock says; 0 if nothing shows that. Only while a command is applied.
+   */
+  long writtenAfter(String from, Echo echo);
+
+  /** In a lab whose islands begin with open sessions: that island is being founded now too. */
+  default void foundedWith(String island) {}
+
   /** The neighbours that do not answer on their links. It is replicated. */
   default Set<String> silent() {
     return Set.of();

@@ -35,6 +35,7 @@ final class SessionsStep implements Step {
     store.deletePrefix(Keyspace.FEED.key(CARRIED).toBytes());
     edit(store, FEEDS, feed -> feed.remove(List.of("failures", "narrowed")));
     edit(store, SUBSCRIBERS, each -> each.remove(List.of("guessed", "seeded", "noticeInDoubt")));
+    dateHeartbeats(old, store);
     for (Page.Row list : old.table(Keyspace.FEED, LONG_LISTS)) {
       byte[] feedKey = list.key().clone();
       feedKey[1] = FEEDS;
@@ -53,6 +54,23 @@ final class SessionsStep implements Step {
   @Override
   public void amend(Format4 old, Island island) {
     island.feeds().endSessions();
+  }
+
+  /** A heartbeat that is held stays as old as the island took it to be. */
+  private static void dateHeartbeats(Format4 old, Store store) {
+    long offset =
+        old.row(Keyspace.CLOCK.key(0).toBytes())
+            .map(time -> time.path("offset").asLong())
+            .orElse(0L);
+    for (Page.Row row : old.table(Keyspace.FEED, FEEDS)) {
+      ByteReader key = new ByteReader(row.key());
+      key.skip(2);
+      ObjectNode feed = Format4.tree(Objects.requireNonNull(store.get(row.key())));
+      long time =
+          Math.min(feed.path("beat").path("time").asLong(0), old.zones().confirmedAt(key.text()));
+      feed.putObject("beatAt").put("time", time).put("elapsed", time - offset);
+      store.put(row.key(), Cbor.encode(feed));
+    }
   }
 
   /** It reads the rows as other steps have left them. */

@@ -41,6 +41,12 @@ final class Feed {
   static final class State {
     SignedHeartbeat beat = SignedHeartbeat.NONE;
 
+    /** The heartbeat was made no earlier than this, whatever other islands' wall clocks say. */
+    Moment beatAt = new Moment(0, 0);
+
+    /** The same as a mission time, of the heartbeat that is being taken. */
+    long datedAt;
+
     /** Counts the heartbeats taken here. */
     long version;
 

@@ -9,6 +9,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.SessionStream;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of {@link Feeds}. The public ones are an operator's. Each gives true if it changed
@@ -67,7 +68,11 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
   record Spool(byte[] message) implements FeedCommand {}
 
-  /** The leader's: posts a message, if the session is still where it was planned from. */
+  /**
+   * The leader's: posts a message, if the session is still where it was planned from.
+   *
+   * @param beatAt the {@link Feed.State#beatAt} of its heartbeat, if it has one
+   */
   record Send(
       String origin,
       String to,
@@ -76,6 +81,7 @@ public sealed interface FeedCommand extends Command<Boolean> {
       long listTo,
       SessionStream lane,
       List<Move> moves,
+      @Nullable Moment beatAt,
       byte[] message)
       implements FeedCommand {}
 

@@ -74,6 +74,7 @@ final class FeedFounding {
         feed.want(new Choice(wanted));
         fill(feed, byOrigin.getOrDefault(feed.origin, List.of()));
         reporter.begin(feed, topology.upstream(feed.origin));
+        context.transport().foundedWith(topology.upstream(feed.origin));
       }
       behind.forEach(
           (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
@@ -129,6 +130,7 @@ final class FeedFounding {
     }
     Catalog.Change change = new Catalog.Change(listings, List.of());
     long now = context.replica().time();
+    feed.state.datedAt = now;
     heartbeats.take(
         feed,
         new SignedHeartbeat(epoch, 1, now, feed.catalog.rootAfter(change), new byte[0]),

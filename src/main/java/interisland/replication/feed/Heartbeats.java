@@ -2,7 +2,9 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.dtn.stream.Echo;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -80,11 +82,13 @@ final class Heartbeats {
       }
     }
     feed.catalog.forgetDelisted(oldestSent);
-    if (!feed.own) {
+    if (feed.own) {
+      state.beatAt = Moment.of(context.replica().time(), context.replica());
+    } else {
       sorted.gone.forEach(old -> remove(feed, sorted, old, feed.catalog.get(old.apex()), newEpoch));
-      long time = vouch(feed, beat, arrivedAt);
+      vouch(feed, beat, arrivedAt);
       show(feed, sorted.added, sorted.moved);
-      confirmRestore(feed, time);
+      confirmRestore(feed, state.beatAt.time());
       if (first) {
         listener.listed(feed.origin);
       }
@@ -134,12 +138,17 @@ final class Heartbeats {
     show(feed, added, moved);
   }
 
-  /** Makes the zones that have caught up as fresh as the heartbeat, and returns that time. */
-  long vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
-    long time = topology.get().believed(feed.origin, beat.time(), arrivedAt);
+  /** Makes the zones that have caught up as fresh as the heartbeat. */
+  void vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
+    StateContext replica = context.replica();
+    // A heartbeat is no older than the one before it.
+    long last = replica.time() - feed.state.beatAt.ageMs(replica);
+    long earliest = Math.max(0, Math.max(feed.state.datedAt, last));
+    feed.state.beatAt = Moment.of(earliest, replica);
+    long stated = Echo.believed(beat.time(), earliest, replica);
+    long time = topology.get().believed(feed.origin, stated, arrivedAt);
     context.editor().setConfirmedAt(feed.origin, time);
     feed.state.aheadMs = Math.max(0, beat.time() - time);
-    return time;
   }
 
   /** Once a list is taken: lets its heartbeat confirm the zones that are no longer ceded. */

@@ -57,6 +57,7 @@ final class Inbox {
         && !isHeavy(lane, envelope)
         && isDue(feed, lane, envelope)) {
       state.messagesApplied[lane.index]++;
+      date(feed, envelope);
       apply(feed, lane, envelope.body());
       lookAhead(feed);
       return;
@@ -101,9 +102,11 @@ final class Inbox {
       lookAhead(feed);
       return;
     }
-    if (ready(feed, lane) == null) {
+    FeedEnvelope first = ready(feed, lane);
+    if (first == null) {
       return;
     }
+    date(feed, first);
     ByteWriter message = new ByteWriter();
     for (int messages = gather(feed, lane, message); messages > 0; messages--) {
       long number = feed.state.messagesApplied[lane.index]++;
@@ -178,6 +181,16 @@ final class Inbox {
   private static boolean isHeavy(SessionStream lane, FeedEnvelope first) {
     byte[] body = first.body();
     return lane == SessionStream.BULK && body.length > 0 && body[0] == FeedMessage.COPIES;
+  }
+
+  /** A heartbeat that comes undated is as old as any. */
+  private void date(Feed feed, FeedEnvelope envelope) {
+    FeedEnvelope.Dating dating = envelope.dating();
+    feed.state.datedAt =
+        dating == null
+            ? 0
+            : context.transport().writtenAfter(requireNonNull(feed.state.upstream), dating.echo())
+                - dating.ageMs();
   }
 
   private void apply(Feed feed, SessionStream lane, byte[] bytes) {

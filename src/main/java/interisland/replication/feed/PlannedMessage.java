@@ -51,6 +51,7 @@ final class PlannedMessage {
       }
       subscriber.pipeline.drafts.add(this);
     }
+    Moment beatAt = plan.listTo() == listFrom ? null : feed.state.beatAt;
     context.inBackground(
         () -> plan.message().get().encode(),
         message -> {
@@ -63,6 +64,7 @@ final class PlannedMessage {
                   plan.listTo(),
                   plan.lane(),
                   plan.moves(),
+                  beatAt,
                   message);
           command = others.isEmpty() ? send : new FeedCommand.SendAlike(send, others);
           bytes = message.length;

@@ -277,6 +277,7 @@ final class Serving {
                 after(each, send),
                 end < message.length,
                 extendTrail(each, send, checksum),
+                start == 0 ? dating(each, send) : null,
                 new byte[0]);
         heads.put(each.island, head.encode());
         each.state.messagesSent[send.lane().index]++;
@@ -286,6 +287,13 @@ final class Serving {
           .send(heads, send.lane().channel, body, topology.get().lightMs(feed.origin));
     }
     subscribers.forEach(subscriber -> advance(feed, subscriber, send));
+  }
+
+  private FeedEnvelope.@Nullable Dating dating(FeedSubscriber subscriber, FeedCommand.Send send) {
+    return send.beatAt() == null
+        ? null
+        : new FeedEnvelope.Dating(
+            context.transport().echo(subscriber.island), send.beatAt().ageMs(context.replica()));
   }
 
   /** Returns the trail so far, if this message is to give it. */

@@ -5,6 +5,8 @@ import interisland.zone.Node;
 import interisland.zone.Records;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -73,15 +75,16 @@ final class ChainStep {
     return silent;
   }
 
-  /** Sets {@link #ownAgeMs} for a type. It leaves nothing selected. */
-  void readOwnAge(int type, long now) {
+  /** Sets {@link #ownAgeMs} for a type, by the origin's clock. It leaves nothing selected. */
+  void readOwnAge(int type, long now, Zones zones, Zone of) {
     byte[] bytes = node.bytes();
     select(Verdict.CONFIRMED_AT);
     for (int at = from; isSelected(at); at = Records.next(bytes, at)) {
       int covered = Verdict.confirmedType(bytes, at + Records.HEADER_BYTES);
       if (covered == type || covered == Verdict.EVERY_TYPE) {
         long time = Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
-        ownAgeMs = Math.max(ownAgeMs, Math.abs(now - time));
+        long aheadMs = zones.confirmedAt(ZoneInfo.aheadSource(of.info().origin()));
+        ownAgeMs = Math.max(ownAgeMs, Math.abs(now + aheadMs - time));
       }
     }
     selected = NOTHING;

@@ -110,7 +110,7 @@ final class Walk {
       } else if (zone != null && zone.equals(overrides)) {
         ended = count == 1 ? Status.REFUSED : Status.OK;
       } else if (zone != null) {
-        ended = read(zone, link, type, everySet);
+        ended = read(zones, zone, link, type, everySet);
         if (ended == Status.REFERRAL && acrossZones) {
           ended = resolveBelowCut(zones, zone, link, type, everySet);
         } else if (ended == Status.NODATA
@@ -361,14 +361,14 @@ final class Walk {
   }
 
   /** Reads one name. Returns null if the chain goes on. */
-  private @Nullable Status read(Zone zone, ChainStep link, int type, boolean everySet) {
+  private @Nullable Status read(Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
     if (kind == null) {
       return Status.MISS;
     }
     note(zone, link);
     if (!zone.whole()) {
-      link.readOwnAge(type, now);
+      link.readOwnAge(type, now, zones, zone);
     }
     if (count == 1) {
       firstSoa = zone.soa();

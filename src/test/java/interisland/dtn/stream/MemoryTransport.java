@@ -156,6 +156,17 @@ public final class MemoryTransport implements Transport {
   }
 
   @Override
+  public Echo echo(String to) {
+    return Echo.NONE;
+  }
+
+  /** Messages are taken to come at once, so only the plan limits what is believed. */
+  @Override
+  public long writtenAfter(String from, Echo echo) {
+    return replica.state.time();
+  }
+
+  @Override
   public OptionalLong unansweredSince(String island) {
     return OptionalLong.empty();
   }

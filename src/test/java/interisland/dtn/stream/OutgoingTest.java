@@ -17,7 +17,7 @@ class OutgoingTest {
     MemoryStore store = new MemoryStore();
     store.put(StreamTable.outboxKey("b", Channel.DELTA, 0), new byte[] {1, 7});
     var fragment = new StreamFrame.Piece(false, Channel.DELTA, 0, true, new byte[] {7});
-    var frame = new StreamFrame(1, 1, fragment);
+    var frame = new StreamFrame(1, 1, 0, fragment);
     int keyIds = topology.keyring().keyIds("b");
     byte[] current = Outgoing.reference("b", keyIds, frame, fragment);
     byte[] earlier = Outgoing.reference("b", keyIds + 1, frame, fragment);

@@ -514,6 +514,16 @@ class OutsideTest {
   }
 
   @Test
+  void aFastClockAtTheWayOutDoesNotFreshenANameThatHasAnAgeOfItsOwn() {
+    earth.clockErrorMs = 2 * BOUND_MS;
+    fetch(mars, "www.earth.", "other.earth.");
+    broken.add("www.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.lookUp("www.earth.").stale()).isTrue();
+    assertThat(mars.lookUp("other.earth.").stale()).isFalse();
+  }
+
+  @Test
   void theOverrideOfAnOutsideNameStaysOnItsIsland() {
     broken.add("time.earth.");
     override("time.earth. 300 IN A 10.7.7.7");

@@ -97,6 +97,11 @@ class LinkStepsTest {
           .anyMatch(row -> Format4.tree(row.value()).path("open").asBoolean())
           .noneMatch(row -> now(made, row).required("open").asBoolean());
 
+      assertThat(rows(made.old().store(), FeedTable.FEEDS.key("earth")))
+          .singleElement()
+          .extracting(row -> now(made, row).path("beatAt").path("time").asLong())
+          .isEqualTo(made.old().zones().confirmedAt("earth"));
+
       Name library = Name.of("library.earth");
       Zone before = requireNonNull(made.old().zones().get(library));
       Zone after = requireNonNull(made.zones().get(library));
@@ -161,6 +166,7 @@ class LinkStepsTest {
   void oneThatIsStillBeingCheckedIsDropped() {
     Store store = withLongList("CHECK");
     assertThat(rows(store, FeedTable.LONG_LISTS.key())).isEmpty();
-    assertThat(Format4.tree(rows(store, FeedTable.FEEDS.key()).getFirst().value())).isEmpty();
+    assertThat(Format4.tree(rows(store, FeedTable.FEEDS.key()).getFirst().value()).has("intake"))
+        .isFalse();
   }
 }

@@ -1,5 +1,7 @@
 package interisland.replication.partial;
 
+import interisland.base.codec.ByteWriter;
+import interisland.dtn.stream.Echo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.MalformedException;
@@ -146,7 +148,8 @@ class PartialsTest {
     world.settle();
     world.network.sent.clear();
     world.scheduler.runFor(200_000);
-    assertThat(world.network.sent).isNotEmpty().allMatch(message -> message.bytes().length < 20);
+    int echoBytes = Echo.NONE.write(new ByteWriter()).size();
+ assertThat(world.network.sent).isNotEmpty().allMatch(message -> message.bytes().length - echoBytes < 20);
     assertThat(ageMs()).isLessThan(61_000);
 
     world.link(false);

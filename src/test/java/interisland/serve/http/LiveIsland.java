@@ -18,6 +18,7 @@ import interisland.dns.access.Grant;
 import interisland.dns.access.Network;
 import interisland.dns.access.Right;
 import interisland.dns.access.Token;
+import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.Transport;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
@@ -209,6 +210,17 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   @Override
   public long room(String to, Channel channel) {
     return 0;
+  }
+
+  @Override
+  public Echo echo(String to) {
+    return Echo.NONE;
+  }
+
+  /** Messages are taken to come at once, so only the plan limits what is believed. */
+  @Override
+  public long writtenAfter(String from, Echo echo) {
+    return state.time();
   }
 
   @Override

@@ -8,6 +8,7 @@ import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.LastShown;
 import interisland.replication.feed.Floors;
@@ -192,7 +193,10 @@ final class ReplyReader {
   }
 
   private void take(Origin origin, Reply reply) {
-    long confirmedAt = believed(origin, reply.time());
+    long writtenAfter = transport.writtenAfter(origin.island, reply.extras().echo());
+    long confirmedAt = believed(origin, Echo.believed(reply.time(), writtenAfter, replica));
+    long aheadMs = Math.max(0, reply.time() - confirmedAt);
+    noteAhead(origin, aheadMs);
     reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
     reply.answeredTwice().forEach(origin::expectTwoAnswers);
     Zones zones = replica.zones().snapshot();
@@ -219,7 +223,7 @@ final class ReplyReader {
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked =
             late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
-        long aheadMs = Math.max(0, reply.time() - confirmedAt);
+
         seal(
             origin,
             section,
@@ -241,6 +245,14 @@ final class ReplyReader {
     if (reply.extras().wantsReceipt()) {
       transport.send(
           origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
+    }
+  }
+
+  /** A name's own time of confirmation is by the origin's clock, so lookups allow for that. */
+  private void noteAhead(Origin origin, long aheadMs) {
+    String source = ZoneInfo.aheadSource(origin.island);
+    if (replica.zones().snapshot().confirmedAt(source) != aheadMs) {
+      replica.zones().setConfirmedAt(source, aheadMs);
     }
   }
 

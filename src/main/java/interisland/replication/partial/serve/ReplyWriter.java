@@ -546,7 +546,8 @@ public final class ReplyWriter {
     RequestCounts written = to.written;
     // A heartbeat asks again, in case the awaited reply was discarded.
     boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
-    Reply.Extras more = new Reply.Extras(written.previous, wantsReceipt, findings);
+    Reply.Extras more =
+        new Reply.Extras(written.previous, wantsReceipt, findings, transport.echo(to.island));
     long next = written.replies + 1;
     byte[] message =
         new Reply(

@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import interisland.dns.Name;
+import interisland.dtn.stream.Echo;
 import interisland.replication.partial.wire.Comparison.Finding;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ public record Reply(
    *     last one received if the origin has forgotten what it wrote
    * @param findings they take effect before the sections
    */
-  public record Extras(long previous, boolean wantsReceipt, List<Finding> findings) {
+  public record Extras(long previous, boolean wantsReceipt, List<Finding> findings, Echo echo) {
     static Extras read(ByteReader in) {
       long previous = Integer.toUnsignedLong(in.u32());
       int flags = in.u8();
@@ -48,7 +49,8 @@ public record Reply(
           (flags & WANTS_RECEIPT) != 0,
           (flags & HAS_FINDINGS) == 0
               ? List.of()
-              : ReplySection.readList(in, () -> Finding.read(in)));
+              : ReplySection.readList(in, () -> Finding.read(in)),
+          Echo.read(in));
     }
 
     void write(ByteWriter out) {
@@ -58,13 +60,15 @@ public record Reply(
         out.varint(findings.size());
         findings.forEach(finding -> finding.write(out));
       }
+      echo.write(out);
     }
   }
 
   /** A reply that gets its numbers when it is sent. */
   public Reply(
       long epoch, long time, boolean current, List<ReplySection> sections, List<Name> homeless) {
-    this(epoch, time, current, sections, homeless, 0, 0, new Extras(0, false, List.of()));
+    this(
+        epoch, time, current, sections, homeless, 0, 0, new Extras(0, false, List.of(), Echo.NONE));
   }
 
   public static Reply read(byte[] message) {

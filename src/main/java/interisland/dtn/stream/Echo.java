@@ -1,0 +1,39 @@
+package interisland.dtn.stream;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.StateContext;
+import interisland.dtn.link.Ranges;
+
+/**
+ * Lets the reader of a message tell when it was written, without the writer's wall clock.
+ *
+ * @param elapsed the writer's elapsed time
+ * @param sentAt the reader's own mission time in the last packet that the writer had from it, or 0
+ * @param sinceMs the elapsed time from that packet's arrival until the writing
+ */
+public record Echo(long elapsed, long sentAt, long sinceMs) {
+  /** It proves nothing. */
+  public static final Echo NONE = new Echo(0, 0, 0);
+
+  public static Echo read(ByteReader in) {
+    return new Echo(time(in), time(in), time(in));
+  }
+
+  public ByteWriter write(ByteWriter out) {
+    return out.varint(elapsed).varint(sentAt).varint(sinceMs);
+  }
+
+  /**
+   * The time that a message states, unless it can have been written well before. Packets always
+   * wait a little, so a stated time that is only just past the bound is the better of the two.
+   */
+  public static long believed(long stated, long writtenAfter, StateContext replica) {
+    return Math.min(stated, writtenAfter + replica.toleranceMs() / 3);
+  }
+
+  /** Reads a time or a duration, small enough that sums of a few do not overflow. */
+  public static long time(ByteReader in) {
+    return Ranges.number(in);
+  }
+}

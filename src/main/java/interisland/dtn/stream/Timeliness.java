@@ -1,0 +1,79 @@
+package interisland.dtn.stream;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.cluster.state.StateContext;
+import interisland.federation.plan.Routes;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out how early another island's messages can have been written. Its elapsed time never runs
+ * fast, so a message is no earlier than the arrival of a packet of ours plus the elapsed time
+ * since. The bound is too early by whatever that packet waited unplanned, and by any time that the
+ * whole island was down. So the best one is kept, until a later round trip betters it.
+ */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+@JsonInclude(JsonInclude.Include.NON_NULL)
+final class Timeliness {
+  /** A monotonic timer gains at most one part in so many, which is 4 s a day. */
+  private static final long DRIFT = 20_000;
+
+  /** One island's mission time, and the other's elapsed time at a moment that is no earlier. */
+  private record Pair(long time, long elapsed) {
+    long timeAt(long later) {
+      return time + (later - elapsed) - (later - elapsed) / DRIFT;
+    }
+  }
+
+  /** Their time in their last packet, and our elapsed time when it arrived. */
+  private @Nullable Pair heard;
+
+  /** Our time and their elapsed time that give the latest bound. */
+  private @Nullable Pair best;
+
+  void heard(long theirTime, StateContext replica) {
+    heard = new Pair(theirTime, replica.preciseElapsed());
+  }
+
+  /** Both islands are being founded now, and elapsed time begins as mission time. */
+  void foundedTogether(long now) {
+    best = new Pair(now, now);
+  }
+
+  Echo echo(StateContext replica) {
+    long now = replica.preciseElapsed();
+    return heard == null
+        ? new Echo(now, 0, 0)
+        : new Echo(now, heard.time, Math.max(0, now - heard.elapsed));
+  }
+
+  /** See {@link Transport#writtenAfter}. */
+  long writtenAfter(Echo echo, String island, Routes routes, StateContext replica) {
+    // A bound that lies in the future rests on a time or a plan of ours that has been corrected.
+    long limit = replica.time() + 2 * replica.toleranceMs();
+    boolean overtaken = best != null && best.elapsed > echo.elapsed();
+    Pair latest =
+        Stream.concat(Stream.of(overtaken ? null : best), pairs(echo, island, routes, replica))
+            .filter(Objects::nonNull)
+            .filter(pair -> pair.timeAt(echo.elapsed()) <= limit)
+            .max(Comparator.comparingLong(pair -> pair.timeAt(echo.elapsed())))
+            .orElse(null);
+    if (best == null || !overtaken || (latest != null && latest.timeAt(best.elapsed) > best.time)) {
+      best = latest;
+    }
+    return latest == null ? 0 : Math.min(replica.time(), latest.timeAt(echo.elapsed()));
+  }
+
+  /** Our packet arrived after it was sent, and no sooner than the plan lets it. */
+  private static Stream<Pair> pairs(Echo echo, String island, Routes routes, StateContext replica) {
+    long sentAt = echo.sentAt();
+    if (sentAt == 0 || sentAt > replica.time() + replica.toleranceMs()) {
+      return Stream.empty();
+    }
+    long arrival = routes.arrival(replica.island(), island, sentAt).orElse(sentAt);
+    return Stream.of(sentAt, arrival).map(time -> new Pair(time, echo.elapsed() - echo.sinceMs()));
+  }
+}
