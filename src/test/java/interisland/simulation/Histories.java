@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Makes updates, and watches every node's ledger (P3, P4). The model learns only the order of the
@@ -33,6 +34,7 @@ final class Histories {
 
   final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
+  Predicate<Site> awaitsResume = _ -> false;
   private final World world;
   private final Model model;
   private final Workload workload;
@@ -62,6 +64,7 @@ final class Histories {
       batch.add(Workload.bad(zone, first % 2 == 0));
       batch.add(Workload.replacement(zone, -1, List.of()));
     }
+    boolean mayRefuse = awaitsResume.test(machine.site);
     referee.expect(
         machine,
         machine.gateway().updater().apply(batch),
@@ -75,6 +78,7 @@ final class Histories {
               refusal == null
                   || refusal.reason() == Refusal.Reason.UNAVAILABLE
                   || refusal.reason() == Refusal.Reason.DISK_FULL
+                  || (mayRefuse && refusal.reason() == Refusal.Reason.CONFLICT)
                   || (result.count() == good && batch.size() > good),
               Invariant.PROGRESS,
               () -> machine + " refused a valid update: " + refusal);
