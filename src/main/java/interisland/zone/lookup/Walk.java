@@ -361,7 +361,8 @@ final class Walk {
   }
 
   /** Reads one name. Returns null if the chain goes on. */
-  private @Nullable Status read(Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
+  private @Nullable Status read(
+      Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
     if (kind == null) {
       return Status.MISS;
@@ -400,7 +401,7 @@ final class Walk {
       return Status.REFERRAL;
     }
     Kind kind = find(resolver, link);
-    return read(kind == null || kind == Kind.EXISTS ? resolver : zone, link, type, everySet);
+    return read(zones, kind == null || kind == Kind.EXISTS ? resolver : zone, link, type, everySet);
   }
 
   private @Nullable Status readRecords(Zone zone, ChainStep link, int type, boolean everySet) {

@@ -1,12 +1,12 @@
 package interisland.replication.partial;
 
-import interisland.base.codec.ByteWriter;
-import interisland.dtn.stream.Echo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.ask.Holdings;
@@ -149,7 +149,9 @@ class PartialsTest {
     world.network.sent.clear();
     world.scheduler.runFor(200_000);
     int echoBytes = Echo.NONE.write(new ByteWriter()).size();
- assertThat(world.network.sent).isNotEmpty().allMatch(message -> message.bytes().length - echoBytes < 20);
+    assertThat(world.network.sent)
+        .isNotEmpty()
+        .allMatch(message -> message.bytes().length - echoBytes < 20);
     assertThat(ageMs()).isLessThan(61_000);
 
     world.link(false);
