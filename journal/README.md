@@ -98,6 +98,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [long-plans](long-plans.md) | reading a plan of 100,000 contacts |
 | [party-keys](party-keys.md) | keys between parties, with no handshake |
 | [directory](directory.md) | spreading parties, plans and keys |
+| [ages-without-clocks](ages-without-clocks.md) | dating another island's word by round trips |
 | [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
@@ -442,7 +443,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
-| `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
+| `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
 | `expired_first_answer_is_fresh` | fixed | [notes](bugs/expired_first_answer_is_fresh.md) |

@@ -1,6 +1,6 @@
 # A fast clock at the origin hid the time that a change spent at a relay
 
-Script: `fast_origin_clock_freshens_what_a_relay_held`. Found by the record that was judged against every promise. **Open for waits that the plan does not show.**
+Script: `fast_origin_clock_freshens_what_a_relay_held`. Found by the record that was judged against every promise. **Fixed**, since 0.5 also for [waits that the plan does not show](../ages-without-clocks.md).
 
 **How it showed.** Earth's clock is a day ahead. Its zone has a staleness bound of an hour, and Tharsis holds it whole. Earth hands an update to the orbiter, its link goes down, and it changes the name again. Twenty hours later the orbiter has its planned contact with Tharsis, and passes on what it holds. Tharsis gives the address that was replaced 20 hours ago with an age of seconds, and no stale mark. It raises no alarm about clocks.
 

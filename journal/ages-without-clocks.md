@@ -1,0 +1,56 @@
+# Ages that trust no other island's clock
+
+## The problem
+
+A zone's age ran from the time that its origin stated, capped by what the contact plan allowed. A wait that the plan did not show was invisible.
+With Earth's clock a day ahead and an update held at a relay for 20 hours, Tharsis gave an age of seconds and no stale mark.
+[Two earlier attempts](bugs/fast_origin_clock_freshens_what_a_relay_held.md) failed, and concluded that each custodian must add its holding time to a packet.
+
+That conclusion was wrong. It held for rules at one end, which see only one message. A round trip gives more.
+
+## The rule
+
+An island's elapsed time never runs fast, since setting a clock does not move it. Suppose that we sent a packet at our time T, and that the other island writes a message D of its elapsed time after that packet arrived.
+The message was then written no earlier than T, plus the packet's planned journey, plus D. We believe the earlier of that bound and the stated time.
+
+Earlier, counting from our last confirmed word was rejected, as every zone would look two weeks old after a blackout. Adding D is what mends that: the origin's elapsed time ran through the blackout.
+
+## Options
+
+| choice | tried or weighed | chosen |
+|---|---|---|
+| who carries the wait | Each custodian, as in BPv7's age block: every hop's packets and store change, a relay's own clock is trusted, and a bundle agent adds nothing. | The two ends. Relays are unchanged. |
+| where the echo goes | In acknowledgements, with each message giving only its elapsed time. A first heartbeat can then arrive before any acknowledgement, and has no bound. | In each heartbeat and reply. Requests and control messages carry our time, so even the first answer has one. |
+| who keeps the best round trip | The writer, which saves 6 bytes. But if the reader's clock was once fast, that sample stays the best for ever. | The reader, which drops a bound that lies in its own future. |
+| the packet's journey | The light time. A relay that holds every packet for hours would then add those hours to every age. | The plan's earliest arrival. |
+| elapsed time | The agreed value, which moves every 10 s of real time. In a lab at speed 1,000 that is three hours. | Mission time less the agreed offset, kept within one tolerance of the agreed value. |
+| a hub's wait | Its elapsed time, which misses an outage; or its wall clock, which misses a step back. | The longer of the two. |
+
+Only the chosen column was built. The others lost on reading.
+
+A packet always waits a little, so the bound is always a little early. A stated time within 10 s of it is believed, which leaves ages under right clocks as they were. A restore is confirmed by the bound alone.
+The bound also gives up 1 part in 20,000 for the drift of timers, or an old round trip would stay the best for ever.
+
+A name of a resolver's zone can have a time of its own inside its records. A reader cannot change that, as the digest covers it. So it stores how far the origin's clock may be ahead, and lookups allow for it.
+
+## Evidence
+
+| check | before | after |
+|---|---|---|
+| `ClockTest`: clock 24 or 10 hours ahead, 20 hours at a relay | expected to fail | the age is over 19 hours |
+| `FastClockIT`, on real processes: 6 hours ahead, 6 hours at a relay, whole and partial | not run | stale, and fresh again once Earth is heard |
+| the simulation's `AGE_TRUSTS_NO_OTHER_CLOCK`, seeds 0 to 424 | | holds |
+| the same, with the stated time believed | caught by seed 11 | |
+| the same, with a hub that adds nothing for its wait | caught by seed 362 | |
+
+The simulation's old check allowed twice the largest error of any clock, so it could not see this bug. Its faults also last only seconds, which is less than clocks may differ. Two seeds in 25 now end with fast clocks and a cut of 20 hours.
+
+## What it costs
+
+- About 16 bytes on each heartbeat and reply, and 6 on each acknowledgement, request and control message. These are counted from the layout.
+- After a whole origin was down, its zones read too old by that outage, until a heartbeat that follows a round trip. On a link that works one way only, they stay so.
+- After a blackout of 14 days, the drift allowance makes ages read 50 s too high for a round trip.
+
+## What is left
+
+An island still trusts its own clocks. If a way out or a follower of a primary has a fast clock that is then set right, a confirmation from that period is dated too late by the error, unless it still lies in the future. It passes that date on.
