@@ -26,6 +26,7 @@ final class Agreement {
   private static final Set<String> NEVER =
       Set.of(
           "forked-history",
+          "zone-unsound",
           "bad-letter",
           "peer-protocol",
           "old-epoch",

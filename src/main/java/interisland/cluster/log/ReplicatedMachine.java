@@ -19,6 +19,9 @@ public interface ReplicatedMachine {
    */
   Object apply(long position, long time, byte[] command);
 
+  /** Applies a new leader's first entry. */
+  default void interrupted() {}
+
   /** Follows the commands of each log entry, and is called for entries that have none. */
   void applied(long position, List<Member> voters);
 
@@ -65,6 +68,9 @@ public interface ReplicatedMachine {
   default BooleanSupplier beginSelfCheck() {
     return () -> true;
   }
+
+  /** The entry being applied has thrown, and not because of the disk. A restore follows. */
+  default void commandFailed() {}
 
   /** How many turns of {@link #beginDigest} cover all that is outside the store. */
   default int digestTurns() {

@@ -2,13 +2,11 @@ package interisland.cluster.member;
 
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.folder.CheckpointStore;
-import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
@@ -104,7 +102,7 @@ final class StatusReporter {
 
   void measureDisk() {
     freeBytes = environment.disk().freeBytes();
-    long reserve = DataFolder.reserve(checkpoints.bytesToWrite());
+    long reserve = checkpoints.reserveBytes();
     ownDiskNearlyFull = freeBytes < reserve;
     wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
     NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, environment.alarms(), self, freeBytes >> 20);
@@ -141,7 +139,6 @@ final class StatusReporter {
                 committed,
                 ownVoters,
                 yours,
-                ReplicatedMachine.NEWEST_FORMAT,
                 alarms,
                 leaving,
                 doubt));

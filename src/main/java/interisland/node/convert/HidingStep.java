@@ -34,16 +34,7 @@ final class HidingStep implements Step {
 
   @Override
   public void rewrite(Format4 old, Conversion next) {
-    edit(
-        old,
-        next,
-        FEEDS,
-        feed -> {
-          if (feed.has("note")) {
-            feed.put("hideOrders", 1);
-          }
-          feed.remove(NOTES);
-        });
+    edit(old, next, FEEDS, feed -> feed.remove(NOTES));
     edit(old, next, SUBSCRIBERS, subscriber -> subscriber.remove(List.of("seeded", "noteSent")));
 
     byte[] own = Keyspace.FEED.key(FEEDS).text(old.island()).toBytes();

@@ -74,7 +74,7 @@ final class SessionsStep implements Step {
   }
 
   /** It reads the rows as other steps have left them. */
-  private static void edit(Store store, int table, Consumer<ObjectNode> change) {
+  static void edit(Store store, int table, Consumer<ObjectNode> change) {
     Page.walk(
         store,
         Keyspace.FEED.key(table).toBytes(),
@@ -108,7 +108,7 @@ final class SessionsStep implements Step {
       id += gap(table);
       delisted.add(id);
     }
-    return new FeedMessage.Bulletin(beat, complete, entries, delisted);
+    return new FeedMessage.Bulletin(beat, complete, entries, delisted, null);
   }
 
   private static Listing.Shape shape(ByteReader in) {
