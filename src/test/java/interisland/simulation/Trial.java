@@ -49,6 +49,7 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
+  final GivenSerials givenSerials;
   final Resumption resumption;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
@@ -67,6 +68,8 @@ final class Trial {
     histories = new Histories(world, layout, referee);
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
+    givenSerials = new GivenSerials(referee);
+    histories.mayMeetCeiling = givenSerials::mayRefuse;
     operator = new Operator(this);
     resumption = new Resumption(this);
     this.seed = seed;
@@ -91,7 +94,8 @@ final class Trial {
             () -> new Hiding(sideZones),
             () -> new Catalog(sideZones, servers),
             () -> new Overriding(sideZones),
-            () -> new Delegating(sideZones))) {
+            () -> new Delegating(sideZones),
+            () -> new Filing(this, sideZones))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());
       }
@@ -102,6 +106,7 @@ final class Trial {
             machine.gateway().callOut(servers.dialer(machine.site));
           }
           histories.watch(machine);
+          givenSerials.watch(machine);
           hosts(machine.site).bars.watch(machine);
         };
     histories.saved =

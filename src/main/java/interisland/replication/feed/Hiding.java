@@ -3,7 +3,7 @@ package interisland.replication.feed;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
@@ -88,7 +88,7 @@ final class Hiding {
             .map(ZonePattern::name)
             .filter(apex -> !apex.isWildcard());
     Stream<Name> removed =
-        new Endings(context.replica(), context.ledger())
+        new OwnSerials(context.replica(), context.ledger())
             .removed().stream().filter(apex -> differs(old, apex));
     Stream.concat(named, removed)
         .distinct()
