@@ -66,6 +66,12 @@ That would last for good, so `zone set --incremental` takes the operator's word 
 - Past 2^31, a file's serial 1 is "newer" than the zone's, so adding the old file met the ceiling. A smaller number that is newer only far round the circle now counts as old.
 - `Supersede` first carried a map keyed by names, which the log could write and not read. 14 of the first 40 seeds stopped on it.
 
+## A bar that outlived its cause
+
+Seed 35 barred a partial replica with no restore and no fork. Its origin had jumped the serial round the circle and elected a new leader, and a reply overtook the heartbeat that names the new run.
+The replica could not tell that from a fork, so it rightly compared serials and missed. But the bar then waited for `rewind`, even once the heartbeat had proved the branch. Now that heartbeat lifts it (`SerialRoundTheCircleTest`).
+The simulation allows such a bar, and still requires it to go unasked. Holding the reply back instead would need a second request, and so a round trip, since an idle zone sends nothing more.
+
 ## Cost
 
 An edit costs two comparisons, and each zone of a command costs two reads of the store. The table has the CPU time of the state's thread for a transaction of one record, on a lone gateway with a backup.
