@@ -66,11 +66,10 @@ That would last for good, so `zone set --incremental` takes the operator's word 
 - Past 2^31, a file's serial 1 is "newer" than the zone's, so adding the old file met the ceiling. A smaller number that is newer only far round the circle now counts as old.
 - `Supersede` first carried a map keyed by names, which the log could write and not read. 14 of the first 40 seeds stopped on it.
 
-## A bar that outlived its cause
+## A fix that lost
 
-Seed 35 barred a partial replica with no restore and no fork. Its origin had jumped the serial round the circle and elected a new leader, and a reply overtook the heartbeat that names the new run.
-The replica could not tell that from a fork, so it rightly compared serials and missed. But the bar then waited for `rewind`, even once the heartbeat had proved the branch. Now that heartbeat lifts it (`SerialRoundTheCircleTest`).
-The simulation allows such a bar, and still requires it to go unasked. Holding the reply back instead would need a second request, and so a round trip, since an idle zone sends nothing more.
+Seed 35 barred a partial replica with no restore and no fork. Its origin had jumped the serial round the circle, and a reply overtook the heartbeat that names its new run (`SerialRoundTheCircleTest`).
+17a2a145 kept the bar, and lifted it once a heartbeat had proved the branch. That raised a false alarm meanwhile, so the simulation's check had to allow it. It was undone for a fix that waits for the heartbeat and asks again, and needs no change to the check.
 
 ## Cost
 

@@ -125,11 +125,8 @@ final class Bars {
     boolean older = last != null && goesBack(last.version, held);
     if (zone.info().barred()) {
       barred.add(held.zone);
-      // A reply may overtake the heartbeat which shows that it is of the same branch. The run must
-      // then converge, so that bar must go by itself.
-      boolean unproven = last != null && !zone.whole() && held.serial - last.version.serial < 0;
       referee.require(
-          older || unproven,
+          older,
           Invariant.NO_FALSE_ALARM,
           () -> site.name() + " bars " + held + " after showing " + last);
       return false;

@@ -5,8 +5,6 @@ import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.Timeline;
-import interisland.zone.Zone;
-import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -59,18 +57,6 @@ public final class Ancestry {
     Feed feed = registry.get().feeds.get(origin);
     return feed == null
         || Branches.isOneBranch(feed, shown(origin, apex, version.epoch()), version.changed());
-  }
-
-  /**
-   * Notes that a partial replica is about to be judged by its serial, as its next version is not
-   * known to follow the last one shown. A heartbeat may yet show that it does.
-   */
-  public void compareSerials(String origin, Zone zone, long epoch) {
-    if (!zone.info().barred()) {
-      Lineage shown = registry.get().lineages.get(origin, zone.apex(), epoch);
-      List<Unproven.Overtaken> overtaken = registry.get().follow(origin).state.unproven.overtaken;
-      overtaken.add(new Unproven.Overtaken(zone.apex(), shown));
-    }
   }
 
   /** Notes that a partial replica shows this version. */

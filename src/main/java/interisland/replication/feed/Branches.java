@@ -118,7 +118,6 @@ record Branches(Context context, Replicas replicas, Serving serving) {
 
   /** After a heartbeat: ends each wait for a version that the origin turns out to lack. */
   void review(Feed feed) {
-    feed.state.unproven.overtaken.removeIf(each -> isSettled(feed, each));
     for (Name apex : feed.state.unproven.all()) {
       Zone zone = context.zone(apex);
       if (zone == null || !zone.info().origin().equals(feed.origin) || !zone.info().behind()) {
@@ -136,24 +135,6 @@ record Branches(Context context, Replicas replicas, Serving serving) {
         replicas.remove(feed, apex);
       }
     }
-  }
-
-  /** Lifts the bar of a zone whose origin turns out to have taken the serial round the circle. */
-  private boolean isSettled(Feed feed, Unproven.Overtaken overtaken) {
-    Zone zone = context.zone(overtaken.apex());
-    Stamp shown = overtaken.shown().changed();
-    if (zone == null
-        || !zone.info().barred()
-        || !zone.info().origin().equals(feed.origin)
-        || overtaken.shown().epoch() != feed.epoch()
-        || feed.timeline.judge(shown) == Timeline.Verdict.FORGOTTEN) {
-      return true;
-    }
-    if (zone.soa() == null || !isOneBranch(feed, shown, feed.lineage(zone.apex()).changed())) {
-      return false;
-    }
-    replicas.unbar(zone.apex());
-    return true;
   }
 
   /**

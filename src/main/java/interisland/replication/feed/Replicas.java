@@ -225,12 +225,6 @@ final class Replicas {
     refresh(feed, listing);
   }
 
-  /** Has a barred zone judged by its sequence again. */
-  void unbar(Name apex) {
-    context.editor().bar(apex, false);
-    listener.zoneChanged(apex);
-  }
-
   /** Whether a copy must wait, as the names that it would replace may be of another history. */
   boolean awaitsComparison(Feed feed, Name apex) {
     Zone zone = context.zone(apex);

@@ -2,8 +2,6 @@ package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.dns.Name;
-import interisland.replication.feed.wire.Lineage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -18,12 +16,6 @@ final class Unproven {
 
   /** Those of the zones whose full copy took the place of names that were being answered. */
   private SortedSet<Name> replacing = new TreeSet<>();
-
-  /** A partial replica that has gone on from this version to one of a run that was yet unheard. */
-  record Overtaken(Name apex, Lineage shown) {}
-
-  /** Each is judged by its serial, until the timeline tells whether it stayed on its branch. */
-  List<Overtaken> overtaken = new ArrayList<>();
 
   void add(Name apex, boolean replacesNames) {
     zones.add(apex);

@@ -361,7 +361,6 @@ final class ReplyReader {
       lists.await(origin.island, apex);
     } else {
       if (zone.soa() == null && !lists.follows(origin.island, apex, seal.lineage())) {
-        lists.compareSerials(origin.island, zone, seal.lineage().epoch());
         editor.bar(apex, true); // its sequence proves nothing, so the serials must be compared
       }
       editor.advance(apex, seal.soa(), seal.head());

@@ -5,7 +5,6 @@ import interisland.replication.feed.Ancestry;
 import interisland.replication.feed.Feeds;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Stamp;
-import interisland.zone.Zone;
 
 /** What partial replicas need of the feeds, which know each origin's zones. For the state loop. */
 public interface ZoneLists {
@@ -108,9 +107,6 @@ public interface ZoneLists {
     return true;
   }
 
-  /** See {@link Ancestry#compareSerials}. */
-  default void compareSerials(String origin, Zone zone, long epoch) {}
-
   /** See {@link Ancestry#show}. */
   default void show(String origin, Name apex, Lineage version) {}
 
@@ -137,11 +133,6 @@ public interface ZoneLists {
       @Override
       public boolean follows(String origin, Name apex, Lineage version) {
         return feeds.ancestry().follows(origin, apex, version);
-      }
-
-      @Override
-      public void compareSerials(String origin, Zone zone, long epoch) {
-        feeds.ancestry().compareSerials(origin, zone, epoch);
       }
 
       @Override
