@@ -68,8 +68,8 @@ That would last for good, so `zone set --incremental` takes the operator's word 
 
 ## A fix that lost
 
-Seed 35 barred a partial replica with no restore and no fork. Its origin had jumped the serial round the circle, and a reply overtook the heartbeat that names its new run (`SerialRoundTheCircleTest`).
-17a2a145 kept the bar, and lifted it once a heartbeat had proved the branch. That raised a false alarm meanwhile, so the simulation's check had to allow it. It was undone for a fix that waits for the heartbeat and asks again, and needs no change to the check.
+Seed 35 barred a partial replica with no restore and no fork. Its origin had jumped the serial round the circle, and a reply overtook the heartbeat that names its new run.
+17a2a145 kept the bar, and lifted it once a heartbeat had proved the branch. That raised a false alarm meanwhile, so the simulation's check had to allow it. It was undone, since a replica that waits for the heartbeat needs no change to the check.
 
 ## Cost
 

@@ -22,6 +22,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
@@ -122,6 +123,29 @@ class RestorationTest {
         island ->
             assertThatThrownBy(() -> serials(island).numbering(SHOP))
                 .hasMessageContaining("--keep-serial"));
+  }
+
+  @Test
+  void aCeilingGoesWithItsZoneAndARestoredTakerBeginsAboveIt() {
+    Path founded = form(ZONE, 0, List.of());
+    Ceiling deed = new Ceiling(900_000_000, 5_000_000, epoch);
+    open(
+        founded,
+        island -> {
+          assertThat(serials(island).handOver(EARTH)).isEqualTo(new Ceiling(7, LEAP, epoch));
+          serials(island).takeOver(SHOP, deed);
+          assertThat(serials(island).numbering(SHOP).firstSerial(1)).isEqualTo(900_000_001);
+          assertThat(serials(island).handOver(SHOP)).isEqualTo(deed);
+          assertThatThrownBy(() -> serials(island).begin(SHOP, 905_000_001))
+              .hasMessageContaining("above its ceiling");
+        });
+    // The restore comes a second later, and hears the deed again.
+    open(
+        restore(founded, 0, Map.of()),
+        island -> {
+          serials(island).takeOver(SHOP, deed);
+          assertThat(serials(island).numbering(SHOP).firstSerial(1)).isEqualTo(905_000_011);
+        });
   }
 
   @Test
