@@ -81,6 +81,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
 | [earlier-lives](earlier-lives.md) | an origin that is formed again, and what an adoption loses |
+| [timelines](timelines.md) | telling a zone that was removed from one that a rollback forgot |
+| [retrying-a-stopped-zone](retrying-a-stopped-zone.md) | trying a failed transaction again without holding up other zones |
 | [resume](resume.md) | why a restored island starts closed, in place of finding its lost orders |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
@@ -441,7 +443,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
-| `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
+| `many-zones-after-a-rollback` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
@@ -472,8 +474,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `update_waits_when_leader_cannot_hear_follower` | fixed | [notes](bugs/update_waits_when_leader_cannot_hear_follower.md) |
 | `zone_hidden_after_rollback_stays_served` | fixed | [notes](bugs/zone_hidden_after_rollback_stays_served.md) |
 | `dispute_in_one_slice_hides_wrong_ticket` | fixed | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
-| `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
-| `later-copy-over-a-fork` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `copy_replaces_forked_partial_unseen` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `later-copy-over-a-fork` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
 | `override_of_outside_name_leaks_by_resolver` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
@@ -528,7 +530,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
-| `hubs-copy-over-a-fork` | open; a fix failed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `hubs-copy-over-a-fork` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
@@ -586,7 +588,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `repeated_takeover_keeps_older_serial` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `leap_waits_though_a_later_serial_was_told` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `lapsed-zone-names-the-wrong-cause` | fixed | [notes](bugs/lapsed-zone-names-the-wrong-cause.md) |
-| `many-zones-forgotten-behind-a-hub` | open | [notes](bugs/zone-number-given-out-twice.md) |
+| `many-zones-forgotten-behind-a-hub` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `move_of_unheard_zone_refuses_tickets` | partly fixed | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
 | `unheard-zone-under-a-zone` | open | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
 | `signed_zone_refuses_the_load_that_its_restore_asks_for` | fixed | [notes](bugs/signed_zone_refuses_the_load_that_its_restore_asks_for.md) |
@@ -594,7 +596,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `narrowed_suffix_forgets_island_in_between` | fixed | [notes](bugs/narrowed_suffix_forgets_island_in_between.md) |
 | `first_islands_list_frees_zone_hidden_in_between` | open; a fix failed | [notes](bugs/first_islands_list_frees_zone_hidden_in_between.md) |
 | `disputed-zone-above-raises-no-alarm` | open | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
-| `removal_after_deep_rollback_stays_served` | open | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
+| `removal_after_deep_rollback_stays_served` | fixed by [timelines](timelines.md) | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
 | `first_miss_in_a_move_floods_heartbeats` | fixed | [notes](bugs/first_miss_in_a_move_floods_heartbeats.md) |
 | `preloaded_names_cannot_be_dropped` | fixed | [notes](bugs/preloaded-names-cannot-be-dropped.md) |
 | `repeated_confirm_is_refused_in_upgrade` | fixed | [notes](bugs/repeated-confirm-is-refused-in-upgrade.md) |
@@ -682,7 +684,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | partly fixed |  |
 | K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
 | K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
-| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | fixed | [notes](retrying-a-stopped-zone.md) |
 | K69. Two large transactions cross a hub at once. The hub passes nothing on until both are whole (77 s in one case), and the replicas miss the simulation's time limit. | fixed | [notes](bugs/k69-hub-waits-for-two-transactions.md) |
 | K70. Four islands behind one relay stop sharing messages and are each sent their own, so four times the bytes cross and they miss the time limit. The cause is not known. | fixed | [notes](bugs/k70-islands-stop-sharing-messages.md) |
 | K71. An update waited 9.6 s, 15 s after a member's disk had been full. The developers' guess is that it waited for an abandoned large transaction to be dropped. | fixed | [notes](bugs/k71-large-update-waits-for-an-abandoned-one.md) |

@@ -1,5 +1,7 @@
 # The limits that may have no fix
 
+[The manual](../docs/reference/limits.md) has the limits of the present version, each with its reason.
+
 The list of known bugs of 0.3.0 sorted 32 rows as perhaps having no fix. This page gives the reason for each, or says that a fix is left to try. These are arguments from reading, and no remedy was tried.
 Two independent checks read them. A row whose argument they refuted, even in part, is under [A fix is left to try](#a-fix-is-left-to-try). The second found nothing against K16, K33, K34, K143, K144, K145, K147 and K150.
 

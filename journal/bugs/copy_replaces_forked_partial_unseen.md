@@ -24,3 +24,5 @@ Nor did it end the bug: when the origin had gone back three transactions and mad
 **An independent check reports:** "I had a rover subscribe through a hub after the origin went back, with a fork at the same version, at a later one and with no fork, and then adopted; both forks raised the alarm, the third raised none, and the rover got its copy each time."
 
 **An independent check of the fix reports:** "Through a hub, with 0.3 as hub, as origin or as subscriber, and all on main, a fork raised the alarm and kept the fetched name while another zone flowed. With no fork, through a 0.3 hub, the copy came with no alarm."
+
+**In 0.5.** [Timelines](../timelines.md) replaced `Numberings` and `Witness`, and ended what was left open here.

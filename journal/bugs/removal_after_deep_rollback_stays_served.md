@@ -12,3 +12,5 @@ After `hide` in place of the removal, lookups stop, but the whole copy is kept a
 **Repeats.** 2 of 2. Not when only 3 additions are forgotten.
 
 **Why the fix stays.** It is open, with its script, `removal_after_deep_rollback_stays_served`. Without the fix the replicas drop the only copies of forgotten zones in silence. With it they keep a zone too many under an alarm, and `adopt` ends that. The origin keeps too few of its additions to tell the two apart.
+
+**In 0.5.** [Timelines](../timelines.md) replaced `Numberings` and `Witness`, and ended what was left open here.

@@ -32,3 +32,5 @@ A zone that the origin truly removed just then is kept too, under `forked-histor
 **An independent check of the fix reports:** "After 19 zones came and went, hub and subscriber on main kept the forgotten zone under forked-history. Behind a 0.3 hub the subscriber dropped it with no alarm, even after 2."
 
 **An independent check of the fix reports:** "After a real rollback past 17 additions all 17 zones were kept, and a lag, restarts and a restore raised no false forked-history; I did not give numbers out again, so the bug itself was not shown. A zone that is removed just after such a rollback now stays served, and a hidden whole one is kept but not served."
+
+**In 0.5.** [Timelines](../timelines.md) replaced `Numberings` and `Witness`, and ended what was left open here.
