@@ -14,8 +14,13 @@ import java.util.stream.Gatherers;
  * each order to hide does. It runs only while a command is applied.
  */
 record ForgottenZones(Context context, Registry registry, Replicas replicas) {
-  /** What an origin was last asked. A new session may mean that it has lost the question. */
-  record Question(long session, int run, List<Name> apexes) {}
+  private static final long REPEAT_MS = 3_600_000;
+
+  /**
+   * What an origin was last asked, and in which hour of its heartbeats. The streams of an island
+   * that went back can lose a question or its answer, so each is repeated.
+   */
+  record Question(long session, int run, long hour, List<Name> apexes) {}
 
   void ask(Feed feed) {
     Feed.State state = feed.state;
@@ -27,7 +32,10 @@ record ForgottenZones(Context context, Registry registry, Replicas replicas) {
             .filter(apex -> feed.keepsUnlisted(apex) && !state.withdrawn.contains(apex))
             .toList();
     Question question =
-        shown.isEmpty() ? null : new Question(state.session, feed.timeline.last().run(), shown);
+        shown.isEmpty()
+            ? null
+            : new Question(
+                state.session, feed.timeline.last().run(), state.beat.time() / REPEAT_MS, shown);
     if (question != null && !question.equals(state.forgottenAsked)) {
       shown.stream()
           .map(ZonePattern::new)

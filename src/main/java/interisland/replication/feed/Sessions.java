@@ -189,6 +189,9 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
+      if (island.equals(feed.origin)) {
+        feed.state.forgottenAsked = null;
+      }
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {

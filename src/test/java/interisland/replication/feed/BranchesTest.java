@@ -94,6 +94,31 @@ class BranchesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenZoneThatIsHiddenStopsBeingShownThoughTheQuestionAboutItWasLost(boolean noticed) {
+    Runnable rollBack = earth.copyDisk(folder);
+    earth.add("late.earth", 3);
+    subscribe(ceres, "late.earth.");
+    sea.awaitEqual("late.earth", earth, ceres);
+    sea.network.lost = sent -> sent.from().equals("ceres") && sent.to().equals("earth");
+    unheard(
+        () -> {
+          rollBack.run();
+          earth.order(new FeedCommand.Hide(Archipelago.patterns("late.earth.")));
+        });
+    assertThat(ceres.zone("late.earth").info().withheld()).isFalse();
+
+    sea.network.lost = _ -> false;
+    if (noticed) {
+      earth.transport.startOver();
+    } else {
+      sea.skippedMs += 3_600_000;
+    }
+    sea.run(70_000);
+    assertThat(ceres.zone("late.earth").info().withheld()).isTrue();
+  }
+
   @Test
   void newLeadersAloneMakeNoRemovalAFork() {
     hold(true);
