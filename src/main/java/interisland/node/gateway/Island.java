@@ -8,6 +8,7 @@ import interisland.dtn.stream.StreamTransport;
 import interisland.external.resolver.Outside;
 import interisland.external.xfr.Upstream;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.Ceilings;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
@@ -26,6 +27,7 @@ public record Island(
     Ledger ledger,
     OwnSuffixes suffixes,
     UpdateSubject updates,
+    Ceilings ceilings,
     StreamTransport transport,
     Feeds feeds,
     Partials partials,
@@ -47,6 +49,7 @@ public record Island(
     Feeds feeds = new Feeds(state, ledger, transport, directory, suffixes);
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
+    Ceilings ceilings = state.add(new Ceilings(state, ledger));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);
     directory.connect(transport.notices());
@@ -66,7 +69,7 @@ public record Island(
     state.add(new ZoneAudit(state, feeds::released));
     state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
     return new Island(
-        state, directory, ledger, suffixes, updates, transport, feeds, partials, tickets, upstream,
-        outside, ownZones);
+        state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,
+        upstream, outside, ownZones);
   }
 }

@@ -32,6 +32,8 @@ public final class RecoveryRoutes implements RouteGroup {
   public static final String MEMBERS = "/v1/admin/members";
   public static final String BACKUP = "/v1/admin/backup";
 
+  public static final String UPGRADE = "/v1/upgrade";
+
   /** For a checkpoint to be written or fetched. A lost majority fails much sooner. */
   public static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -44,15 +46,29 @@ public final class RecoveryRoutes implements RouteGroup {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
   private final Gateway gateway;
+  private final CeilingRoutes ceilings;
   private final Semaphore backups = new Semaphore(MAX_BACKUPS);
 
   public RecoveryRoutes(Gateway gateway) {
     this.gateway = gateway;
+    ceilings = new CeilingRoutes(gateway.island());
   }
 
   @Override
   public void addTo(Router router) {
     router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
+    ceilings.addTo(router);
+    router.post(UPGRADE, this::upgrade);
+  }
+
+  /** The last 0.4 takes this call as the order to switch. Here there is nothing left to do. */
+  private void upgrade(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    if (gateway.cluster().role() == ReplicatedLog.Role.CATCHING_UP) {
+      // An empty gateway runs this program until it has heard which one its island runs.
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
+    }
+    call.json(200, Map.of("switched", true));
   }
 
   private void members(Call call) throws IOException {
@@ -98,6 +114,7 @@ public final class RecoveryRoutes implements RouteGroup {
       throw new Refusal(Refusal.Reason.TOO_MANY, MAX_BACKUPS + " backups are under way already");
     }
     try {
+      ceilings.beforeBackup();
       IslandState state = gateway.island().state();
       long now = state.clock().now();
       try (PinnedCheckpoint pinned = pin()) {

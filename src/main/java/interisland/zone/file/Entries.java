@@ -2,12 +2,15 @@ package interisland.zone.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,13 @@ final class Entries {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
+  /** A comment that an export wrote, after an editor may have changed its spacing or its case. */
+  private static final Pattern MARK =
+      Pattern.compile(
+          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*))", Pattern.CASE_INSENSITIVE);
+
+  private static final int MAX_MARK_BYTES = 200;
+
   private final @Nullable InputStream in;
   private final byte[] buffer;
   private final List<String> words = new ArrayList<>();
@@ -33,6 +43,7 @@ final class Entries {
   private int entryLine = 1;
   private boolean indented;
   private boolean markedHidden;
+  private final List<Base> bases = new ArrayList<>();
 
   Entries(InputStream in) throws IOException {
     this.in = in;
@@ -50,6 +61,10 @@ final class Entries {
 
   /** Moves to the next entry that has words, if there is one. */
   boolean next() throws IOException {
+    // UTF-8 has neither of the bytes with which UTF-16 begins.
+    if (line == 1 && at == 0 && peek() >= 0xfe) {
+      throw new IOException("save the text as UTF-8, not UTF-16");
+    }
     words.clear();
     while (words.isEmpty() && peek() >= 0) {
       entryLine = line;
@@ -78,16 +93,43 @@ final class Entries {
     return markedHidden;
   }
 
+  /** The different bases that the comments so far have named. It stops at two. */
+  List<Base> bases() {
+    return bases;
+  }
+
   private void readComment() throws IOException {
-    String mark = ZoneText.HIDDEN_MARK;
-    for (int matched = 1; peek() == mark.charAt(matched); at++) {
-      if (++matched == mark.length()) {
-        markedHidden = true;
-        break;
+    while (peek() == ';' || peek() == ' ' || peek() == '\t') {
+      at++;
+    }
+    if (peek() == 'i' || peek() == 'I') {
+      StringBuilder text = new StringBuilder();
+      for (; text.length() < MAX_MARK_BYTES && (isPrintable(peek()) || peek() == '\t'); at++) {
+        text.append((char) peek());
+      }
+      Matcher mark = MARK.matcher(text);
+      if (mark.lookingAt()) {
+        takeMark(mark);
       }
     }
     while (peek() >= 0 && peek() != '\n' && peek() != '\r') {
       at++;
+    }
+  }
+
+  private void takeMark(Matcher mark) throws IOException {
+    if (mark.group(1) != null) {
+      markedHidden = true;
+      return;
+    }
+    try {
+      Base base = Base.parse(mark.group(2));
+      if (!bases.contains(base) && bases.size() < 2) {
+        bases.add(base);
+      }
+    } catch (Refusal damaged) {
+      throw new IOException(
+          damaged.getMessage() + "; put the comment back as it was, or delete it", damaged);
     }
   }
 

@@ -5,7 +5,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -71,7 +71,7 @@ public record Comparison(long epoch, long sequence, long check, Stamp changed, b
     if (own == null) {
       boolean leftNoTrace =
           replica.zones().snapshot().get(apex) == null
-              && new Endings(replica, ledger).firstSequence(apex) == 0;
+              && new OwnSerials(replica, ledger).firstSequence(apex) == 0;
       return epoch == replica.epoch() && (leftNoTrace || lists.hasForgotten(changed))
           ? Result.FORKED
           : Result.SAME;
