@@ -25,6 +25,13 @@ import java.util.List;
  * of the version that was shown. It runs only while a command is applied.
  */
 record Branches(Context context, Replicas replicas, Serving serving) {
+  /** How a version stands to the one that was last shown. */
+  private enum Proof {
+    FOLLOWS,
+    PARTS,
+    OPEN
+  }
+
   /** Whether a copy is of another history than the replica, which then waits for an adoption. */
   boolean findsFork(Feed feed, Listing listing, FeedMessage.CopyEnd copy) {
     Name apex = listing.apex();
@@ -36,7 +43,9 @@ record Branches(Context context, Replicas replicas, Serving serving) {
       return !feed.state.refills.contains(id);
     }
     Zone zone = requireNonNull(context.zone(apex));
-    if (!holdsNames(zone) || feed.state.unproven.has(apex) || !parts(feed, zone, copy)) {
+    if (!holdsNames(zone)
+        || feed.state.unproven.has(apex)
+        || weigh(feed, zone, copy) != Proof.PARTS) {
       return false;
     }
     if (feed.held(id) != null) {
@@ -49,20 +58,35 @@ record Branches(Context context, Replicas replicas, Serving serving) {
     return true;
   }
 
-  private static boolean parts(Feed feed, Zone zone, FeedMessage.CopyEnd copy) {
-    Head held = zone.head();
+  private static Proof weigh(Feed feed, Zone shown, FeedMessage.CopyEnd copy) {
+    Head held = shown.head();
     Head copied = copy.head();
     if (held.epoch() != copied.epoch()) {
-      return false;
+      return Proof.FOLLOWS; // the new epoch was adopted
     }
     if (isComparable(held, copied)) {
       int known = Math.min(held.chain().length, copied.chain().length);
-      return !Arrays.equals(held.chain(), 0, known, copied.chain(), 0, known);
+      return Arrays.equals(held.chain(), 0, known, copied.chain(), 0, known)
+          ? Proof.FOLLOWS
+          : Proof.PARTS;
     }
-    Stamp shown = feed.lineage(zone.apex()).changed();
-    return copied.sequence() < held.sequence()
-        ? feed.timeline.judge(shown) == Timeline.Verdict.FORGOTTEN
-        : !isOneBranch(feed, shown, copy.changed());
+    return weigh(feed, shown.apex(), copied.sequence() - held.sequence(), copy.changed());
+  }
+
+  /**
+   * A version that is ahead was made later, so the list before it has the run that was shown. One
+   * that is level may be older, since a zone that is listed anew gets a new stamp.
+   */
+  private static Proof weigh(Feed feed, Name apex, long ahead, Stamp stamp) {
+    Stamp shown = feed.lineage(apex).changed();
+    Timeline.Verdict verdict = feed.timeline.judge(shown);
+    if (ahead < 0) {
+      return verdict == Timeline.Verdict.FORGOTTEN ? Proof.PARTS : Proof.OPEN;
+    }
+    if (isOneBranch(feed, shown, stamp)) {
+      return Proof.FOLLOWS;
+    }
+    return ahead == 0 && verdict == Timeline.Verdict.UNHEARD ? Proof.OPEN : Proof.PARTS;
   }
 
   /** A reply has only the start of a hash chain, and a copy with no transaction yet has none. */
@@ -87,7 +111,7 @@ record Branches(Context context, Replicas replicas, Serving serving) {
     boolean shown = holdsNames(old) && !unproven.has(apex);
     if (feed.state.forked.contains(listing.id()) || feed.lineage(apex).changed().isStart()) {
       unproven.remove(apex);
-    } else if (!shown || copy.head().sequence() < old.head().sequence()) {
+    } else if (!shown || weigh(feed, old, copy) == Proof.OPEN) {
       unproven.add(apex, shown);
     }
     boolean waited = unproven.has(apex);
@@ -102,13 +126,12 @@ record Branches(Context context, Replicas replicas, Serving serving) {
   void advanced(Feed feed, Listing listing, Stamp stamp) {
     Name apex = listing.apex();
     if (feed.state.unproven.has(apex)) {
-      Stamp shown = feed.lineage(apex).changed();
-      Holding holding = requireNonNull(feed.holdings.get(listing.id()));
-      boolean reached = requireNonNull(context.zone(apex)).head().sequence() >= holding.floor();
-      if (reached ? !isOneBranch(feed, shown, stamp) : isForgotten(feed, apex)) {
-        disprove(feed, apex);
-      } else if (reached) {
-        feed.state.unproven.remove(apex);
+      long floor = requireNonNull(feed.holdings.get(listing.id())).floor();
+      long ahead = requireNonNull(context.zone(apex)).head().sequence() - floor;
+      switch (weigh(feed, apex, ahead, stamp)) {
+        case FOLLOWS -> feed.state.unproven.remove(apex);
+        case PARTS -> disprove(feed, apex);
+        case OPEN -> {}
       }
     }
     if (!feed.state.unproven.has(apex)) {
@@ -124,6 +147,8 @@ record Branches(Context context, Replicas replicas, Serving serving) {
         feed.state.unproven.remove(apex);
       } else if (isForgotten(feed, apex)) {
         disprove(feed, apex);
+      } else if (!zone.whole() && feed.timeline.hasRunAfter(feed.state.version - 1)) {
+        replicas.askAgain(apex); // its last reply may only have come ahead of that run
       }
     }
     // No list had these zones, so none can drop them.

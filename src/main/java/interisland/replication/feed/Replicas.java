@@ -279,6 +279,11 @@ final class Replicas {
     restart(feed, apex);
   }
 
+  /** Has the names of a partial replica sent afresh. */
+  void askAgain(Name apex) {
+    listener.zoneChanged(apex);
+  }
+
   /** Empties a partial replica, which then takes any sequence. */
   private void restart(Feed feed, Name apex) {
     Zone zone = context.zone(apex);

@@ -289,6 +289,48 @@ class BranchesTest {
     assertThat(status(ceres)).isEqualTo(Status.OK);
   }
 
+  @Test
+  void withNoRollbackASerialThatHasComeRoundIsShownOnceTheListHasItsRun() {
+    hold(false);
+    remove();
+    sea.run(70_000);
+    sea.network.open = (from, to) -> !(from.equals("hub") && to.equals("ceres"));
+    earth.add(ZONE, 3);
+    raiseSerial(1_500_000_000);
+    raiseSerial(1_500_000_000);
+    ceres.replica.entry(() -> partials.want(HOST, Type.A, false));
+    sea.run(70_000);
+    assertThat(ceres.alarms()).isEmpty();
+
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+    assertThat(status(ceres)).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norIsAReplyThatOvertakesANewListingAFork(int editsSinceTheCopy) {
+    String apex = "idle.earth.";
+    earth.add(apex, 3);
+    sea.awaitEqual(apex, earth, sea.found("vesta", apex)); // so that the hub keeps a copy
+    earth.edit(apex, editsSinceTheCopy, 1, 4);
+    ceres.replica.entry(() -> partials.want(Name.of("host1." + apex), Type.A, false));
+    sea.run(70_000);
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("hub"));
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(apex)));
+    earth.order(new FeedCommand.Publish(Archipelago.patterns(apex)));
+    ceres.replica.entry(() -> partials.want(Name.of("host2." + apex), Type.A, false));
+    sea.run(5000);
+    subscribe(ceres, apex);
+    sea.run(10_000);
+    assertThat(ceres.alarms()).isEmpty();
+
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+    sea.awaitEqual(apex, earth, ceres);
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
   private void hold(boolean whole) {
     if (whole) {
       subscribe(ceres, ZONE);

@@ -357,12 +357,11 @@ final class ReplyReader {
     }
     drafts.setDigest(apex, draft.digest());
     end(origin, last);
+    behind |= zone.soa() == null && mayGoBack(origin, apex, seal);
     if (behind) {
       lists.await(origin.island, apex);
     } else {
-      if (zone.soa() == null && !lists.follows(origin.island, apex, seal.lineage())) {
-        editor.bar(apex, true); // its sequence proves nothing, so the serials must be compared
-      }
+
       editor.advance(apex, seal.soa(), seal.head());
       lists.show(origin.island, apex, seal.lineage());
     }
@@ -403,6 +402,14 @@ final class ReplyReader {
     if (section.fresh()) {
       repairs.end(origin, section.apex());
     }
+  }
+
+  /** A later sequence makes up for an older serial only on the branch that was shown. */
+  private boolean mayGoBack(Origin origin, Name apex, Seal seal) {
+    LastShown last = LastShown.read(replica.store(), apex);
+    return last != null
+        && !Serials.isAtLeast(Serials.of(seal.soa()), last.serial())
+        && !lists.follows(origin.island, apex, seal.lineage());
   }
 
   /** Whether the draft matches its seal. If not, the origin is asked to send the zone afresh. */
