@@ -58,7 +58,7 @@ The timeline is never cut within an epoch. An origin that adds 100,000 zones one
 - **A question can be lost.** The simulation had never drawn a fork without a restore. Seed 299 of its new `Rollback` showed an island behind a hub that went on serving a hidden zone.
   It had asked the origin once, and the origin's streams had then started over. Version 0.4 asked in the same way. The question is now repeated after such a start, and once an hour.
 - **A dead floor was trusted.** A removed zone leaves the sequence that was shown. If the origin forgot the removal, the zone either missed in silence, or passed that sequence with an older serial.
-  The floor now has a stamp, and on another branch the serials are compared instead.
+  The floor now has a stamp, and on another branch the serials are compared instead. So they are after a partial replica is adopted: 0.4 meant to do that, but the empty replica lost its bar before any name came.
 - **A whole replica was replaced unseen** if its origin no longer had the history to compare. The copy's stamp now shows the fork.
 - **The tests' rollback was not one.** It took the zones back and left the store, so a removed zone came back with no history. `Archipelago.copyDisk` now takes both back.
 - **A wrong guess about the simulation.** All disks went back in one instant, and the island refused to start, because a late message from the lost time was still in its network. That is the product being right. The machines now stay off for two seconds.

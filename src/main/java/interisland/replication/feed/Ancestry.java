@@ -59,6 +59,12 @@ public final class Ancestry {
         || Branches.isOneBranch(feed, shown(origin, apex, version.epoch()), version.changed());
   }
 
+  /** Whether the origin's list shows that it has forgotten the version that was last shown. */
+  public boolean isShownForgotten(String origin, Name apex) {
+    Feed feed = registry.get().feeds.get(origin);
+    return feed != null && Branches.isForgotten(feed, apex);
+  }
+
   /** Notes that a partial replica shows this version. */
   public void show(String origin, Name apex, Lineage version) {
     registry.get().lineages.put(origin, apex, version);

@@ -147,8 +147,8 @@ record Branches(Context context, Replicas replicas, Serving serving) {
         feed.state.unproven.remove(apex);
       } else if (isForgotten(feed, apex)) {
         disprove(feed, apex);
-      } else if (!zone.whole() && feed.timeline.hasRunAfter(feed.state.version - 1)) {
-        replicas.askAgain(apex); // its last reply may only have come ahead of that run
+      } else if (zone.soa() == null && feed.timeline.hasRunAfter(feed.state.version - 1)) {
+        replicas.askAgain(zone); // its last reply may only have come ahead of that run
       }
     }
     // No list had these zones, so none can drop them.
@@ -174,7 +174,9 @@ record Branches(Context context, Replicas replicas, Serving serving) {
       feed.state.forked.add(listing.id());
     } else {
       feed.state.unproven.remove(apex);
-      note(feed, apex, listing == null ? Stamp.START : feed.timeline.last());
+      if (listing != null && feed.held(listing.id()) != null) {
+        note(feed, apex, feed.timeline.last());
+      }
       replicas.dropFloor(feed, apex);
     }
   }
@@ -210,7 +212,7 @@ record Branches(Context context, Replicas replicas, Serving serving) {
         && !feed.timeline.covers(feed.lineage(leaving.apex()).changed());
   }
 
-  private static boolean isForgotten(Feed feed, Name apex) {
+  static boolean isForgotten(Feed feed, Name apex) {
     return feed.timeline.judge(feed.lineage(apex).changed()) == Timeline.Verdict.FORGOTTEN;
   }
 

@@ -6,7 +6,6 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -279,16 +278,17 @@ final class Replicas {
     restart(feed, apex);
   }
 
-  /** Has the names of a partial replica sent afresh. */
-  void askAgain(Name apex) {
-    listener.zoneChanged(apex);
+  /** Empties a withheld partial replica, so that its names are sent afresh. It keeps its floor. */
+  void askAgain(Zone zone) {
+    context.editor().installPartial(zone.apex(), zone.info(), zone.head());
+    listener.zoneChanged(zone.apex());
   }
 
   /** Empties a partial replica, which then takes any sequence. */
   private void restart(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && !zone.whole() && zone.info().origin().equals(feed.origin)) {
-      Branches.note(feed, apex, Stamp.START);
+      feed.state.unproven.remove(apex);
       Head start = new Head(zone.head().epoch(), 0, new byte[0], new byte[0]);
       // Sequences say nothing about two sides of a fork, so their serials must be compared.
       context

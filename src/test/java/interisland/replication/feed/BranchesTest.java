@@ -331,6 +331,24 @@ class BranchesTest {
     assertThat(ceres.alarms()).isEmpty();
   }
 
+  @Test
+  void namesThatAreAdoptedAtALaterSequenceShowNoOlderSerial() {
+    hold(false);
+    Runnable rollBack = earth.copyDisk(folder);
+    raiseSerial(1000);
+    sea.run(70_000);
+    unheard(
+        () -> {
+          rollBack.run();
+          earth.edit(ZONE, 5, 1, 4);
+        });
+    ceres.order(new FeedCommand.Adopt("earth"));
+    sea.run(70_000);
+
+    assertThat(status(ceres)).isEqualTo(Status.MISS);
+    assertThat(ceres.alarms()).singleElement().asString().startsWith("older-serial");
+  }
+
   private void hold(boolean whole) {
     if (whole) {
       subscribe(ceres, ZONE);

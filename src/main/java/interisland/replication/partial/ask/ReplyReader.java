@@ -357,7 +357,13 @@ final class ReplyReader {
     }
     drafts.setDigest(apex, draft.digest());
     end(origin, last);
-    behind |= zone.soa() == null && mayGoBack(origin, apex, seal);
+    if (!behind && zone.soa() == null && mayGoBack(origin, apex, seal)) {
+      if (lists.isShownForgotten(origin.island, apex)) {
+        editor.bar(apex, true);
+      } else {
+        behind = true; // until a list says whether the two are of one branch
+      }
+    }
     if (behind) {
       lists.await(origin.island, apex);
     } else {

@@ -107,6 +107,11 @@ public interface ZoneLists {
     return true;
   }
 
+  /** See {@link Ancestry#isShownForgotten}. */
+  default boolean isShownForgotten(String origin, Name apex) {
+    return false;
+  }
+
   /** See {@link Ancestry#show}. */
   default void show(String origin, Name apex, Lineage version) {}
 
@@ -133,6 +138,11 @@ public interface ZoneLists {
       @Override
       public boolean follows(String origin, Name apex, Lineage version) {
         return feeds.ancestry().follows(origin, apex, version);
+      }
+
+      @Override
+      public boolean isShownForgotten(String origin, Name apex) {
+        return feeds.ancestry().isShownForgotten(origin, apex);
       }
 
       @Override
