@@ -11,6 +11,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
+import interisland.base.time.SetBack;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.log.ReplicatedMachine;
@@ -221,6 +222,10 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   @Override
   public void interrupted() {
     subjects.forEach(StateModule::interrupted);
+  }
+
+  void setBack(SetBack step) {
+    subjects.forEach(subject -> subject.setBack(step));
   }
 
   /** Lets each subject complete what the last commands, or a founding, began. */

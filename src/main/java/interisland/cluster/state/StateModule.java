@@ -1,6 +1,7 @@
 package interisland.cluster.state;
 
 import interisland.base.store.Keyspace;
+import interisland.base.time.SetBack;
 
 /**
  * One subject of an island's replicated state. It lives on the state loop, keeps its data in its
@@ -25,6 +26,9 @@ public interface StateModule<C extends Command<?>> {
    * back in time does so too, and cannot tell the difference. It may change the state.
    */
   default void interrupted() {}
+
+  /** Part of the command that sets the island's time back. It may change the state. */
+  default void setBack(SetBack step) {}
 
   /** Ends a log entry, before its view is published. It may still change the state. */
   default void finishEntry() {}

@@ -5,6 +5,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.time.AgreedTime;
 import interisland.base.time.IslandClock;
+import interisland.base.time.SetBack;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
 import java.time.Duration;
@@ -241,6 +242,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
       return 0L;
     }
     save(next);
+    if (known != null) {
+      SetBack.between(known, next, toleranceMs).ifPresent(state::setBack);
+    }
     if (command instanceof Report report) {
       count(report.reading, next);
       if (known != null && known.isSteppedBy(report.reading)) {

@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
+import interisland.base.time.SetBack;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -297,6 +298,15 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
             watcher.dropped(apex, name);
           }
         });
+  }
+
+  /** The leader's lookups begin again, as they too remember times by the old clock. */
+  @Override
+  public void setBack(SetBack step) {
+    if (!zones.isEmpty()) {
+      zones.values().forEach(each -> each.confirm(step.correct(each.zone().info().confirmedAt())));
+      replica.store().put(LEAD, Cbor.encode(leadNumber() + 1));
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
+import interisland.base.time.SetBack;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -269,6 +270,13 @@ final class FollowedZones {
   /** The primary has the zone's serial, so a zone that a restore withheld is shown. */
   void confirm(Source source, long at) {
     setInfo(source, at, false);
+  }
+
+  void redate(Name apex, SetBack step) {
+    Zone zone = get(apex);
+    if (zone != null && zone.info().confirmedAt() > step.after()) {
+      setInfo(apex, zone.info().withConfirmedAt(step.correct(zone.info().confirmedAt())));
+    }
   }
 
   /** Whether a clock that has since been set back dated the zone's confirmation. */

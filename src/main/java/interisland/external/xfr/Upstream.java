@@ -6,6 +6,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
+import interisland.base.time.SetBack;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
@@ -197,6 +198,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     ignored.reload();
     sourceCount = sources.all().size();
     reloads++;
+  }
+
+  @Override
+  public void setBack(SetBack step) {
+    sources().forEach(source -> zones.redate(source.apex(), step));
   }
 
   /**

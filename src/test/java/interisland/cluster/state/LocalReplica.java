@@ -6,6 +6,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryStore;
 import interisland.base.store.Store;
+import interisland.base.time.AgreedTime;
 import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
 import interisland.cluster.log.Member;
@@ -74,6 +75,14 @@ public final class LocalReplica implements ReplicatedLog, Views {
       throw refusal;
     }
     return future.join();
+  }
+
+  /** Has the island agree on its clock, which is now so far ahead of its elapsed time. */
+  public void reportClock(long offsetMs) {
+    var reading =
+        new AgreedTime.Reading(
+            "only", state.clock().now() - offsetMs, offsetMs, AgreedTime.TOLERANCE_MS);
+    entry(() -> state.timekeeper().apply(new Timekeeper.Report(reading)));
   }
 
   /** Ends its tasks and timers. */

@@ -514,6 +514,25 @@ class OutsideTest {
   }
 
   @Test
+  void aFastClockThatIsSetRightAfterTheResolverHasDiedFreshensNothing() {
+    earth.replica.reportClock(0);
+    earth.clockErrorMs = 2 * BOUND_MS;
+    earth.replica.reportClock(earth.clockErrorMs);
+    fetch(earth, "www.earth.");
+    world.scheduler.runFor(BOUND_MS);
+    dialer.script = _ -> List.of();
+    world.scheduler.runFor(2 * BOUND_MS);
+
+    earth.replica.reportClock(earth.clockErrorMs);
+    earth.clockErrorMs = 0;
+    earth.replica.reportClock(0);
+    world.scheduler.runFor(5000);
+
+    assertThat(earth.lookUp("www.earth.").zones().getFirst().ageMs())
+        .isBetween(2 * BOUND_MS, 3 * BOUND_MS);
+  }
+
+  @Test
   void aFastClockAtTheWayOutDoesNotFreshenANameThatHasAnAgeOfItsOwn() {
     earth.clockErrorMs = 2 * BOUND_MS;
     fetch(mars, "www.earth.", "other.earth.");
