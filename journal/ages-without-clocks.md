@@ -53,4 +53,5 @@ The simulation's old check allowed twice the largest error of any clock, so it c
 
 ## What is left
 
-An island still trusts its own clocks. If a way out or a follower of a primary has a fast clock that is then set right, a confirmation from that period is dated too late by the error, unless it still lies in the future. It passes that date on.
+An island still trusts its own clocks while they are wrong. When they are set back, it sets back its confirmations from primaries and resolvers too (`SetBack`).
+A time inside the records of a resolver's name is not corrected. If it was written while the clocks were fast, it is too late by their error until the name is next confirmed.

@@ -18,6 +18,9 @@ A relay of an earlier version, one behind an agent, and one that is wiped again 
 `LostStateTest.aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate` shows the last of these, where the update takes over five minutes. It is expected to fail, as `relay-wiped-before-its-report`.
 So are `soDoesOneThatAnswersNoInvitation` (`wiped-relay-of-0.3`, 310 s) and `soDoesOneThatAllReachThroughAgents` (`wiped-relay-behind-an-agent`, 327 s). In the first, a relay that is deaf to invitations stands in for the earlier version. In the second, both neighbours reach the relay through agents.
 
+**A second cause.** The test later took 35 s or 52 s, by the moment at which it began. The reminder takes 18 s to send, and a packet falls overdue after 15 s. The relay could report nothing until it had all, so the first packets went again ahead of the last, until the next silence.
+The reminder's packets now take turns (`HopSender.nextReminder`), and eight moments give 19 s or 36 s. In the longer case, the update waits while the relay offers its new log to Tharsis.
+
 **Not taken.** Backing off from the full rate would help only a relay that returns soon. Answering any packet unasked could send while the contact back is closed.
 
 **An independent check of the fix reports:** "The original script passed in 4 s, as did three other wiped-relay scripts. A 0.3 relay recovered after 120 s, and its log's warnings showed no bad bundles."

@@ -180,9 +180,12 @@ class LostStateTest {
   }
 
   /** At a packet a second, the plan would take over a minute. */
-  @Test
-  void aWipedRelayWhosePlanHasRunOutGetsALargeOneAtTheLinksRate() {
+    @ParameterizedTest
+  @ValueSource(ints = {0, 137, 274, 411})
+  void aWipedRelayWhosePlanHasRunOutGetsALargeOneAtTheLinksRate(int phaseMs) {
     world = found(1);
+    world.run(phaseMs);
+
     wipeRelayAfterLargePlan();
 
     assertThat(world.runUntil(this::hasArrived, 40_000)).isTrue();

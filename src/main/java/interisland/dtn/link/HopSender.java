@@ -81,7 +81,9 @@ final class HopSender implements OutboundSession.Outcomes {
   /** How many packets have left since no reply was waiting. */
   private long replyRun;
 
+    private long reminderTurn;
   private long answeredAt;
+
   private long probedAt;
   private long resent;
   private boolean silent;
@@ -346,7 +348,9 @@ final class HopSender implements OutboundSession.Outcomes {
           lanes.stream().filter(lane -> lane.priority() == priority).toList();
       CustodyQueue lane = equals.get((int) (taken / TURN % equals.size()));
       boolean repliesWait = lanes.getFirst().priority() == Packet.REPLY_PRIORITY;
-      Frame source = take(lane, 0, timing, now);
+            boolean inTurn = lane.equals(CustodyQueue.reminders(neighbour));
+      Frame source = take(lane, inTurn ? nextReminder(lane) : 0, timing, now);
+
       if (source != null) {
         replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
         return source;
@@ -355,6 +359,16 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     replyRun = 0;
     return null;
+  }
+
+    /**
+   * A neighbour may be unable to report until it has the whole reminder. Its first packets would
+   * then fall overdue, and go again ahead of the last, so they all take turns.
+   */
+  private long nextReminder(CustodyQueue lane) {
+    long index = backlog.peek(lane, reminderTurn).orElseGet(() -> backlog.peek(lane, 0).orElse(0));
+    reminderTurn = index + 1;
+    return index;
   }
 
   /**
