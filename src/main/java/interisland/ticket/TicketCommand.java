@@ -19,12 +19,8 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    * Gives each of a batch of applications its ticket.
    *
    * @param diskNearlyFull if so, only tickets that exist are given
-   * @param newSecret the node's secret for IDs, if the island had not used it. It comes with the
-   *     applications, so that none of them can be given an ID without it. From format 2 it counts
-   *     only in {@link Close}
    */
-  record Issue(byte[] applications, boolean diskNearlyFull, byte @Nullable [] newSecret)
-      implements TicketCommand {}
+  record Issue(byte[] applications, boolean diskNearlyFull) implements TicketCommand {}
 
   /** Stores the tickets of a journal that are not stored yet. No limit can refuse them. */
   record Fold(long epoch, long era, byte[] applications) implements TicketCommand {}
@@ -50,7 +46,7 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
 
   /**
    * Goes before an operator's drop of names, so that the tickets issued so far do not fetch them
-   * again unless they are read. Format 3.
+   * again unless they are read.
    */
   record Unpin() implements TicketCommand {}
 
@@ -76,7 +72,7 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    * It has a ticket.
    *
    * @param fetch null if the ticket is answered already
-   * @param spent whether it was answered before this command; always false before format 4
+   * @param spent whether it was answered before this command
    */
   record Granted(String id, @Nullable Fetch fetch, boolean spent) implements Issued {}
 

@@ -74,7 +74,8 @@ public final class TicketReader {
    * of its name would be answered.
    */
   public CompletableFuture<Collected> ticket(String id) {
-    return catchUp()
+    return views
+        .read()
         .thenComposeAsync(
             _ ->
                 (ticketStore().find(id) == null ? await(id) : show(id))
@@ -144,11 +145,6 @@ public final class TicketReader {
     return tickets.ticketStore();
   }
 
-  /** Only from format 2 does every answer make a view. */
-  private CompletableFuture<?> catchUp() {
-    return views.read();
-  }
-
   private CompletableFuture<Collected> show(String id) {
     Ticket ticket = find(id);
     return tickets.awaitsItsTurn(ticket)
@@ -178,7 +174,7 @@ public final class TicketReader {
       Requester requester, Place place, long waitMs, BooleanSupplier wanted) {
     long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
     byte[] inbox = requester.inbox();
-    return catchUp().thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
+    return views.read().thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
   }
 
   private CompletableFuture<InboxPage> poll(

@@ -131,13 +131,11 @@ public final class Tickets implements StateModule<TicketCommand> {
     return usedOwnSecret;
   }
 
-  /** From format 2, a new secret needs a new era first. */
+  /** A new secret needs a new era first. */
   CompletableFuture<List<Issued>> issue(byte[] applications) {
-    byte[] secret = unusedSecret();
-    return secret != null
+    return unusedSecret() != null
         ? turnover.drain().thenComposeAsync(_ -> issue(applications), replica.loop())
-        : standing.propose(
-            new TicketCommand.Issue(applications, replica.log().diskNearlyFull(), secret));
+        : standing.propose(new TicketCommand.Issue(applications, replica.log().diskNearlyFull()));
   }
 
   void attach(Journal own, Supplier<View> built) {
@@ -374,7 +372,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       return new TicketCommand.Granted(ticketStore.ids.id(added.ticket), added.fetch, false);
     }
     boolean confirming = answer.status() != Answer.Status.MISS;
-    // Before format 4, a client's lookup may always miss where a command's does not.
+
     boolean spent = ticket.answered();
     return new TicketCommand.Granted(
         ticketStore.ids.id(ticket),

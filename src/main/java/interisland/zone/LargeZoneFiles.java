@@ -29,12 +29,7 @@ final class LargeZoneFiles {
   private LargeZoneFiles() {}
 
   /** Writes or links the files, and names them after the zone's description. */
-  static void save(
-      NameTable table,
-      ByteWriter description,
-      Path main,
-      @Nullable Path previous,
-      boolean mayAddDelta)
+  static void save(NameTable table, ByteWriter description, Path main, @Nullable Path previous)
       throws IOException {
     List<Shard> shards = table.layout().shards();
     Base base =
@@ -46,7 +41,7 @@ final class LargeZoneFiles {
     if (base != null && base.version() <= table.version()) {
       List<Shard> repacked = shards.stream().filter(shard -> !base.equals(shard.base)).toList();
       long[] bytes = {repacked.stream().mapToLong(Shard::capacity).sum()};
-      long limit = mayAddDelta ? table.bytes() / DELTA_DIVISOR : 0;
+      long limit = table.bytes() / DELTA_DIVISOR;
       if (bytes[0] <= limit) {
         shards.forEach(
             shard -> table.forEachSince(base, shard, entry -> bytes[0] += entry.recordsTo()));

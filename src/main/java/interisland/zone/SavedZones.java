@@ -32,10 +32,9 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   record Loaded(Description description, Contents contents, @Nullable OwnFile savedAs) {}
 
-  static void write(TableZones zones, Path file, @Nullable Path previous, boolean mayAddDeltas) {
+  static void write(TableZones zones, Path file, @Nullable Path previous) {
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
-        ZoneFrames.Writer out =
-            new ZoneFrames.Writer(channel, mayAddDeltas ? ZoneFrames.VERSION : 1, _ -> {})) {
+        ZoneFrames.Writer out = new ZoneFrames.Writer(channel, ZoneFrames.VERSION, _ -> {})) {
       List<TableZone> all = zones.zones();
       ByteWriter top = Origins.of(zones).write(new ByteWriter());
       List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
@@ -49,7 +48,7 @@ record SavedZones(Origins origins, List<Loaded> zones) {
       for (TableZone zone : all) {
         if (isLarge(zone)) {
           ByteWriter description = describe(zone);
-          LargeZoneFiles.save(zone.table(), description, file, previous, mayAddDeltas);
+          LargeZoneFiles.save(zone.table(), description, file, previous);
           out.write(description.toBytes());
         } else {
           writeSmall(zone, out);

@@ -97,10 +97,10 @@ public interface ZoneEditor {
    * Captures the present state quickly. The task, on any thread, writes it durably to a new file,
    * and large zones to files beside it.
    *
-   * @param previous the folder of an earlier save, to which unchanged large zones are linked
-   * @param mayAddDeltas whether changed ones may be linked too, with a delta, which format 1 lacks
+   * @param previous the folder of an earlier save, to which large zones are linked, with a delta if
+   *     they have changed
    */
-  Runnable save(Path file, @Nullable Path previous, boolean mayAddDeltas);
+  Runnable save(Path file, @Nullable Path previous);
 
   /**
    * Captures the present state quickly. The supplier, on any thread, hashes a bounded part of it
@@ -110,7 +110,7 @@ public interface ZoneEditor {
 
   /** A save that shares nothing. */
   default Runnable save(Path file) {
-    return save(file, null, false);
+    return save(file, null);
   }
 
   /**

@@ -263,9 +263,9 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
-  public Runnable save(Path file, @Nullable Path previous, boolean mayAddDeltas) {
+  public Runnable save(Path file, @Nullable Path previous) {
     TableZones saved = freeze();
-    return () -> SavedZones.write(saved, file, previous, mayAddDeltas);
+    return () -> SavedZones.write(saved, file, previous);
   }
 
   /** Throws if a file that {@link #save} wrote is damaged. */

@@ -180,7 +180,7 @@ class LostStateTest {
   }
 
   /** At a packet a second, the plan would take over a minute. */
-    @ParameterizedTest
+  @ParameterizedTest
   @ValueSource(ints = {0, 137, 274, 411})
   void aWipedRelayWhosePlanHasRunOutGetsALargeOneAtTheLinksRate(int phaseMs) {
     world = found(1);

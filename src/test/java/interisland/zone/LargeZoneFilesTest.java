@@ -35,7 +35,6 @@ class LargeZoneFilesTest {
 
   @TempDir private Path files;
   private final ZoneTables tables = new ZoneTables();
-  private boolean deltas;
 
   @BeforeEach
   void installLargeZone() {
@@ -111,7 +110,7 @@ class LargeZoneFilesTest {
 
   @Test
   void oneEditCostsASmallDelta() throws IOException {
-    deltas = true;
+
     Path first = save(tables, "first", null);
     tables.put(APEX, LAST, List.of(address(LAST, 2)));
     Path second = save(tables, "second", first);
@@ -127,7 +126,7 @@ class LargeZoneFilesTest {
   /** Rounds of every size, some in one part of the table so that its shards split. */
   @Test
   void deltasAndRedoneChangesGiveTheSameZoneThroughLoadsAndDroppedDrafts() throws IOException {
-    deltas = true;
+
     Random random = new Random(1);
     Path previous = save(tables, "0", null);
     ZoneTables follower = load(previous);
@@ -241,7 +240,7 @@ class LargeZoneFilesTest {
 
   private Path save(ZoneTables from, String name, @Nullable Path previous) throws IOException {
     Path folder = Files.createDirectory(files.resolve(name));
-    from.save(folder.resolve("zones"), previous, deltas).run();
+    from.save(folder.resolve("zones"), previous).run();
     return folder;
   }
 

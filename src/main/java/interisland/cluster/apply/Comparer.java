@@ -306,7 +306,6 @@ public final class Comparer {
     }
   }
 
-  /** Versions that run side by side may differ without a fault, so doubt begins in format 4. */
   private void weigh(
       Comparison comparison, Comparison.Finding finding, List<Member> voters, boolean late) {
     Map<Member, Set<String>> differing = comparison.dissentFrom(self);

@@ -236,7 +236,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   @Override
   public Runnable checkpoint(Path folder, @Nullable Path previous) {
     flush();
-    return zones.save(folder.resolve(ZONES_FILE), previous, true);
+    return zones.save(folder.resolve(ZONES_FILE), previous);
   }
 
   @Override

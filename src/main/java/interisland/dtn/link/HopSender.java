@@ -81,7 +81,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** How many packets have left since no reply was waiting. */
   private long replyRun;
 
-    private long reminderTurn;
+  private long reminderTurn;
   private long answeredAt;
 
   private long probedAt;
@@ -348,7 +348,7 @@ final class HopSender implements OutboundSession.Outcomes {
           lanes.stream().filter(lane -> lane.priority() == priority).toList();
       CustodyQueue lane = equals.get((int) (taken / TURN % equals.size()));
       boolean repliesWait = lanes.getFirst().priority() == Packet.REPLY_PRIORITY;
-            boolean inTurn = lane.equals(CustodyQueue.reminders(neighbour));
+      boolean inTurn = lane.equals(CustodyQueue.reminders(neighbour));
       Frame source = take(lane, inTurn ? nextReminder(lane) : 0, timing, now);
 
       if (source != null) {
@@ -361,7 +361,7 @@ final class HopSender implements OutboundSession.Outcomes {
     return null;
   }
 
-    /**
+  /**
    * A neighbour may be unable to report until it has the whole reminder. Its first packets would
    * then fall overdue, and go again ahead of the last, so they all take turns.
    */

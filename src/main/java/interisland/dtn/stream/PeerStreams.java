@@ -15,11 +15,11 @@ final class PeerStreams {
     /** When the first unacknowledged fragment became the first, or was last sent again. */
     public long stalledSince;
 
-    /** From format 4, when the first unacknowledged fragment became the first, or 0 with none. */
+    /** When the first unacknowledged fragment became the first, or 0 with none. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unacknowledgedSince;
 
-    /** From format 4, the fragments below this were written before the other's epoch was known. */
+    /** The fragments below this were written before the other's epoch was known. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unnamedBelow;
 

@@ -13,8 +13,8 @@ import java.util.List;
 
 /**
  * The bodies of messages that went to several islands, each kept once until all have acknowledged
- * it. In place of their fragments, each island's stream has one share. It is replicated state, in
- * format 2, and the state loop owns it.
+ * it. In place of their fragments, each island's stream has one share. It is replicated state, and
+ * the state loop owns it.
  */
 final class SharedBodies {
   private static final byte[] NEXT = Keyspace.POST.key(20).toBytes();

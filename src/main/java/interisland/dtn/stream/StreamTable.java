@@ -18,7 +18,7 @@ final class StreamTable {
   private static final int OUTBOX = 4;
   private static final int INBOX = 5;
 
-  /** From format 4, an empty row that says that this island was restored or rebuilt. */
+  /** An empty row that says that this island was restored or rebuilt. */
   private static final byte[] RAN_BEFORE = Keyspace.POST.key(11).toBytes();
 
   final SharedBodies bodies;

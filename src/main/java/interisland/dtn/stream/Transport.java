@@ -23,7 +23,7 @@ public interface Transport {
   enum Channel {
     /** Subscriptions and acknowledgements of feeds. */
     CONTROL,
-    /** Requests and replies that others may overtake. Only for an island that reads format 2. */
+    /** Requests and replies that others may overtake. */
     BULK,
     REQUEST,
     REPLY,
@@ -46,8 +46,8 @@ public interface Transport {
     void read(String from, byte[] message);
 
     /**
-     * In format 2, {@link #read} has just thrown. Later messages may build on the one that is lost,
-     * so start afresh with that island.
+     * {@link #read} has just thrown. Later messages may build on the one that is lost, so start
+     * afresh with that island.
      */
     default void discarded(String from) {}
 
@@ -57,7 +57,7 @@ public interface Transport {
      */
     default void restarted(String island) {}
 
-    /** In format 3, that island has shown that it knew this one in an earlier epoch. */
+    /** That island has shown that it knew this one in an earlier epoch. */
     default void knewEarlierEpoch(String island) {}
   }
 
@@ -123,8 +123,8 @@ public interface Transport {
   OptionalLong unansweredSince(String island);
 
   /**
-   * From format 4, since when a channel's messages to that island have waited with none
-   * acknowledged, whatever else it sends. It is replicated.
+   * Since when a channel's messages to that island have waited with none acknowledged, whatever
+   * else it sends. It is replicated.
    */
   default OptionalLong unacknowledgedSince(String island, Channel channel) {
     return OptionalLong.empty();

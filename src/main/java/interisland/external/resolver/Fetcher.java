@@ -273,7 +273,7 @@ final class Fetcher {
       if (renewal.unconfirmed().isEmpty()) {
         return store(renewal, succeed(finding));
       }
-      // Before format 4, storing a part would make the whole name fresh.
+
       if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE)) {
         return fail(firstFailure(finding));
       }

@@ -23,15 +23,15 @@ public sealed interface OutsideCommand extends Command<Object> {
   record Preloaded(List<Name> pending, List<Name> refused) {}
 
   /**
-   * In format 4: a leader begins its lookups, unless another has since it read the last number. It
-   * gives whether this one counts.
+   * A leader begins its lookups, unless another has since it read the last number. It gives whether
+   * this one counts.
    */
   record Lead(long number) implements OutsideCommand {}
 
-  /** In format 4: what a leader has learnt, which is refused once another {@link Lead} has come. */
+  /** What a leader has learnt, which is refused once another {@link Lead} has come. */
   record Led(long lead, OutsideCommand finding) implements OutsideCommand {}
 
-  /** In format 4: each held name without a time of its own was confirmed at this time or later. */
+  /** Each held name without a time of its own was confirmed at this time or later. */
   record Confirmed(Name apex, long at) implements OutsideCommand {}
 
   record Resolved(Name apex, Name name, Verdict verdict) implements OutsideCommand {}

@@ -29,7 +29,7 @@ import org.xbill.DNS.Type;
 /**
  * The replicated state of one way out: a partial zone, and a row for each name that it holds or
  * awaits. The zone's age runs from the oldest confirmation of a held name that has no time of its
- * own. Before format 4 it runs from the oldest failure. The state loop owns it.
+ * own. The state loop owns it.
  */
 final class OutsideZone {
   private static final int SOA_EXPIRE_S = 1_209_600;

@@ -68,7 +68,7 @@ public record WayOut(
     return Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();
   }
 
-  /** The verdict on a name that is denied for every type. From format 4 it speaks for no other. */
+  /** The verdict on a name that is denied for every type. It speaks for no other. */
   Verdict denial(Name name) {
     SortedSet<Integer> known = new TreeSet<>(types);
     known.add(Type.CNAME);

@@ -45,13 +45,11 @@ final class Catalogs {
    * Counts a command of a check, or refuses it if the members have changed since the check compared
    * them. The check of an earlier lead may still be proposing its changes.
    */
-  void revise(Name apex, @Nullable Long expected) {
-    if (expected != null) {
-      if (expected != revision(apex)) {
-        throw FollowedZones.overtaken();
-      }
-      revisions.put(apex, expected + 1);
+  void revise(Name apex, long expected) {
+    if (expected != revision(apex)) {
+      throw FollowedZones.overtaken();
     }
+    revisions.put(apex, expected + 1);
   }
 
   void put(Name apex, Rr soa, long confirmedAt, String ignored) {

@@ -251,17 +251,8 @@ final class Check {
             commands -> commands.isEmpty() ? completedFuture(true) : proposeInTurn(commands));
   }
 
-  /** Before format 4, a copy of any size is one command. */
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
-    int most = 1;
-    return inBackground(
-            () -> {
-              List<byte[]> first = new ArrayList<>();
-              while (parts.hasNext() && first.size() < most) {
-                first.add(parts.next());
-              }
-              return first;
-            })
+    return inBackground(() -> parts.hasNext() ? List.of(parts.next()) : List.<byte[]>of())
         .thenCompose(
             first ->
                 parts.hasNext()

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Guards against a catalog that was emptied by mistake. Members leave it unasked only while, with
  * those that left in the last day, they are at most half of it, and it keeps half of its greatest
  * size. Its only member may give way to another. Members that come while a removal is held do not
- * make it any smaller a share. The state loop owns it, and it changes only from format 3 on.
+ * make it any smaller a share. The state loop owns it.
  */
 final class Departures {
   private static final String ALARM = "catalog-removal-held";
@@ -41,7 +41,7 @@ final class Departures {
   private final StateContext replica;
   private final MirroredTable<Name, Row> rows;
 
-  /** From format 4: the catalog of each member that came during the removal that is held. */
+  /** The catalog of each member that came during the removal that is held. */
   private final MirroredTable<Name, Name> newcomers;
 
   Departures(StateContext replica, ByteWriter prefix, ByteWriter newcomersPrefix) {

@@ -1,7 +1,5 @@
 package interisland.external.xfr;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.UpstreamCommand.Hold;
@@ -9,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /** Works out the commands that take one version of a catalog. It runs on the state loop. */
 final class Enrolment {
@@ -85,7 +82,7 @@ final class Enrolment {
       commands.add(new UpstreamCommand.Enrol(catalog, some, List.of(), revision()));
     }
     if (held != null && !added.isEmpty()) {
-      commands.add(new UpstreamCommand.Holding(catalog, held, requireNonNull(revision())));
+      commands.add(new UpstreamCommand.Holding(catalog, held, revision()));
     }
     for (List<Source> some : batches(added)) {
       commands.add(new UpstreamCommand.Enrol(catalog, List.of(), some, revision()));
@@ -108,7 +105,7 @@ final class Enrolment {
   }
 
   /** The catalog's revision once the commands so far have been applied. */
-  private @Nullable Long revision() {
+  private long revision() {
     return upstream.catalogs.revision(catalog.apex()) + commands.size();
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The members that a catalog lists and may not add, so that each is followed once its way is clear.
- * The state loop owns it, and it has rows only from format 4 on.
+ * The state loop owns it.
  */
 final class IgnoredMembers {
   /** One source for each catalog that lists the zone, in the order in which they did. */

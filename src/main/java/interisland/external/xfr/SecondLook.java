@@ -64,7 +64,7 @@ final class SecondLook {
    */
   CompletableFuture<?> requireStillGone(Rr soa, Set<Name> replied) {
     read.put(own, Optional.of(soa));
-    // Before format 4 no member passes to another catalog.
+
     for (Name apex : replied) {
       Source other = upstream.source(apex);
       if (other != null && other.catalog()) {

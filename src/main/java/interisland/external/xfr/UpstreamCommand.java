@@ -39,11 +39,11 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   /** A zone's first copy, in the parts of {@link interisland.zone.delta.CopyCodec}. */
   record Install(Source source, List<byte[]> parts, long confirmedAt) implements UpstreamCommand {}
 
-  /** In format 4: one part of a first copy that has several. The series tells copies apart. */
+  /** One part of a first copy that has several. The series tells copies apart. */
   record CopyPart(Source source, long series, int index, byte[] bytes, boolean last)
       implements UpstreamCommand {}
 
-  /** In format 4: as {@link Install}, from so many {@link CopyPart}s. */
+  /** As {@link Install}, from so many {@link CopyPart}s. */
   record InstallParts(Source source, long series, int parts, long confirmedAt)
       implements UpstreamCommand {}
 
@@ -64,17 +64,12 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
 
   /**
-   * Some of a catalog's changes, removals first. From format 4 they include the members that it may
-   * not add.
+   * Some of a catalog's changes, removals first. They include the members that it may not add.
    *
    * @param revision how many such commands must have been applied before it. One that another
-   *     check's has overtaken is void. Null before format 3
+   *     check's has overtaken is void
    */
-  record Enrol(
-      Source catalog,
-      List<Name> removed,
-      List<Source> added,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long revision)
+  record Enrol(Source catalog, List<Name> removed, List<Source> added, long revision)
       implements UpstreamCommand {}
 
   /**
@@ -89,13 +84,13 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
       long confirmedAt,
       String ignored,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Hold held,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long revision)
+      long revision)
       implements UpstreamCommand {}
 
-  /** In format 3: so many members have left a catalog, and stay until an operator confirms that. */
+  /** So many members have left a catalog, and stay until an operator confirms that. */
   record Hold(int leaving, Name example) {}
 
-  /** In format 4: holds a removal, ahead of the additions that came with it. */
+  /** Holds a removal, ahead of the additions that came with it. */
   record Holding(Source catalog, Hold held, long revision) implements UpstreamCommand {}
 
   /** The checks that changed no records, many to a log entry. */

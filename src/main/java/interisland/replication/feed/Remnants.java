@@ -10,10 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A zone list travels ahead of the transactions. When it drops a zone, the zone above takes over
- * its names, but the replica of that may still be from before it had them. From format 4 the
- * dropped zone then leaves a <em>remnant</em>: an empty partial replica, in which every name
- * misses, until the zone above has caught up with that list. It runs only while a command is
- * applied.
+ * its names, but the replica of that may still be from before it had them. The dropped zone then
+ * leaves a <em>remnant</em>: an empty partial replica, in which every name misses, until the zone
+ * above has caught up with that list. It runs only while a command is applied.
  */
 record Remnants(Context context, Replicas replicas) {
   private static final int FEW = 64;

@@ -141,7 +141,7 @@ final class Serving {
 
   /**
    * What a subscriber and the islands behind it last confirmed. It stands until the new session
-   * says otherwise. Format 3 keeps only what those behind it need.
+   * says otherwise. Only what those behind it need is kept.
    */
   private SortedMap<Long, Cursor> needs(@Nullable FeedSubscriber before, long epoch) {
     SortedMap<Long, Cursor> needs = new TreeMap<>();

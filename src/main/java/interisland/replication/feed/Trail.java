@@ -4,10 +4,10 @@ import interisland.replication.feed.wire.FeedEnvelope;
 import java.util.zip.CRC32C;
 
 /**
- * A running checksum of a session's quick messages, which both ends keep from format 4. An upstream
- * that has gone back in time numbers new messages like those that it forgot, and the transport
- * drops them as repeats. The trails then differ. The upstream gives its trail with each heartbeat,
- * so none vouches for a history that was forgotten.
+ * A running checksum of a session's quick messages, which both ends keep. An upstream that has gone
+ * back in time numbers new messages like those that it forgot, and the transport drops them as
+ * repeats. The trails then differ. The upstream gives its trail with each heartbeat, so none
+ * vouches for a history that was forgotten.
  */
 final class Trail {
   /** Until a message has given the trail. Both ends begin it with that message. */

@@ -33,7 +33,7 @@ final class History {
   /** A block is closed before it passes this size, so finding a head replays little. */
   static final int BLOCK_BYTES = 64 << 10;
 
-  /** A release deletes this many blocks one by one, and from format 3 the rest as ranges. */
+  /** A release deletes this many blocks one by one, and the rest as ranges. */
   private static final int MAX_BLOCKS_A_RELEASE = 2048;
 
   private static final int BLOCKS_READ_AHEAD = 256;

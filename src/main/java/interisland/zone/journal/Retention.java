@@ -21,7 +21,7 @@ final class Retention {
   private final byte[] key;
   private final byte[] extents;
 
-  /** How many zones have history, or -1 until that is read. It is stored from format 3. */
+  /** How many zones have history, or -1 until that is read. */
   private long zones = -1;
 
   /** The count is stored under the key, and each zone's {@link Extent} under the prefix. */

@@ -26,9 +26,9 @@ public record Cursor(
   public static final long NONE = -1;
 
   /**
-   * From format 3, this follows the name of an island that has confirmed nothing of a zone yet. Its
-   * sequence is then the one after which it needs the history. From format 4 a hub also names
-   * itself so, beside its own sequence, for the copy that it keeps for new subscribers.
+   * This follows the name of an island that has confirmed nothing of a zone yet. Its sequence is
+   * then the one after which it needs the history. A hub also names itself so, beside its own
+   * sequence, for the copy that it keeps for new subscribers.
    */
   public static final String UNCONFIRMED = "?";
 

@@ -27,7 +27,7 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
 
   void passOver(Origin origin, ReplySection section, Seal seal) {
     for (Item item : section.items()) {
-      // From format 4 the name stays listed, for when its zone is partial again.
+      // The name stays listed, for when its zone is partial again.
       if (item.verdict() != null) {
         origin.forget(section.apex(), item.name());
       }

@@ -24,9 +24,7 @@ public final class Holdings {
 
   public static final byte[] PREFIX = PartialTable.HELD.key().toBytes();
 
-  /**
-   * How far a name's {@link Expiry} has got, from format 4. The order is part of the disk format.
-   */
+  /** How far a name's {@link Expiry} has got. The order is part of the disk format. */
   enum Stage {
     HELD,
     /** A request to forget it is queued. */

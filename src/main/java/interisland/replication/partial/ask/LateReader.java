@@ -64,10 +64,7 @@ record LateReader(
     }
   }
 
-  /**
-   * The next late reply, if the replies before it have been shown. Before format 4, none of its
-   * zones may have a reply under way either.
-   */
+  /** The next late reply, if the replies before it have been shown. */
   private @Nullable LateReply due(Origin origin) {
     if (origin.late.isEmpty() || !origin.ended.isEmpty()) {
       return null;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One entry of a request message.
  *
  * @param apex for {@link Kind#FORGET}, the zone whose verdict is no longer wanted; else the root
- * @param comparison makes a {@link Kind#RESEND} a question about the zone's history, in format 3
+ * @param comparison makes a {@link Kind#RESEND} a question about the zone's history
  */
 public record NameRequest(
     Kind kind, Name name, Name apex, Turn turn, @Nullable Comparison comparison) {
