@@ -168,13 +168,6 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return silent.isEmpty() ? null : new DirectoryCommand.Remind(silent);
   }
 
-  /** Refuses an order that other parties would take only in part. It changes nothing. */
-  public void requireWhole(DirectoryCommand.Introduce order) {
-    if (!order.local()) {
-      federationState().requireWhole(introductions(order));
-    }
-  }
-
   private void introduce(DirectoryCommand.Introduce order) {
     List<Statement.Body> bodies = introductions(order);
     if (order.local() && order.replaceKeys()) {
@@ -182,7 +175,10 @@ public final class Directory implements StateModule<DirectoryCommand> {
       gossip().renew(replica.time());
       return;
     }
-    requireWhole(order);
+    if (!order.local()) {
+      federationState().requireWhole(bodies);
+    }
+
     state(bodies, order.local(), order.file());
   }
 

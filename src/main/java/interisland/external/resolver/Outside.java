@@ -221,7 +221,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     int weight = turn == null || turn.weight() >= heavy ? Turn.HEAVIEST : turn.weight();
     Rank rank = new Rank(weight, replica.position());
     if (entry != null) {
-      if (weight < entry.ranked().weight()) {
+      if (weight < entry.rank().weight()) {
         zone.note(name, entry.with(rank));
       }
       return !entry.abandoned();
@@ -364,7 +364,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
                 zone.requireRoom();
                 zone.note(name, entry.settled(false));
                 zone.hold(name, verdict);
-                wantTargets(name, entry.ranked().weight());
+                wantTargets(name, entry.rank().weight());
               });
       case OutsideCommand.Failed(Name apex, Name name) ->
           change(

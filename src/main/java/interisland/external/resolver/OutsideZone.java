@@ -38,15 +38,11 @@ final class OutsideZone {
    * A name's row.
    *
    * @param failingSince the mission time of the first of its present failures, or 0
-   * @param rank null if it was stored in format 1
-   * @param failingSinceElapsed the same moment in elapsed time, if it came in format 4
+   * @param failingSinceElapsed the same moment in elapsed time, if that is known
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Entry(
-      long failingSince,
-      boolean abandoned,
-      @Nullable Rank rank,
-      @Nullable Long failingSinceElapsed) {
+      long failingSince, boolean abandoned, Rank rank, @Nullable Long failingSinceElapsed) {
     boolean isSound() {
       return failingSince == 0 && !abandoned;
     }
@@ -59,12 +55,8 @@ final class OutsideZone {
       return new Entry(0, nowAbandoned, rank, null);
     }
 
-    Entry with(@Nullable Rank newRank) {
+    Entry with(Rank newRank) {
       return new Entry(failingSince, abandoned, newRank, failingSinceElapsed);
-    }
-
-    Rank ranked() {
-      return rank == null ? new Rank(Turn.HEAVIEST, 0) : rank;
     }
   }
 
@@ -196,7 +188,7 @@ final class OutsideZone {
   void note(Name name, @Nullable Entry entry) {
     Entry old = entries.put(name, entry);
     if (old != null) {
-      ranking.remove(new Ranked(old.ranked(), name));
+      ranking.remove(new Ranked(old.rank(), name));
       failing.remove(new Failing(old.failingSince, name));
       apart.remove(name);
     }
@@ -215,7 +207,7 @@ final class OutsideZone {
   }
 
   private void index(Name name, Entry entry) {
-    ranking.add(new Ranked(entry.ranked(), name));
+    ranking.add(new Ranked(entry.rank(), name));
     Verdict verdict = entry.failingSince == 0 ? null : zone().verdict(name);
     if (verdict != null) {
       failing.add(new Failing(entry.failingSince, name));

@@ -88,16 +88,9 @@ public final class DirectoryRoutes implements RouteGroup {
             }));
   }
 
-  /** In format 3 the command itself must take what its older members do. */
   private DirectoryCommand introduction(Call call) throws IOException {
-    var order =
-        new DirectoryCommand.Introduce(
-            body(call, false), call.flag("replace_keys"), call.flag("local"));
-    return orders.read(
-        () -> {
-          directory.requireWhole(order);
-          return order;
-        });
+    return new DirectoryCommand.Introduce(
+        body(call, false), call.flag("replace_keys"), call.flag("local"));
   }
 
   private interface Reading {

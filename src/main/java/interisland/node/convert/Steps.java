@@ -13,6 +13,7 @@ final class Steps {
           new StreamsStep(), //
           new SessionsStep(), //
           new RequestsStep(), //
+          new RanksStep(), //
           new HidingStep(), //
           new TimelineStep(), //
           new RelayStep());

@@ -74,7 +74,6 @@ final class StatusCommand implements Callable<Integer> {
     return node.has("alarms");
   }
 
-  /** A node of version 0.1 has only its own alarms to go by. */
   private static boolean isWell(JsonNode node) {
     return answered(node)
         && node.path("alarms").isEmpty()

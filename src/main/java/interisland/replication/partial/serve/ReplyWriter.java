@@ -379,7 +379,6 @@ public final class ReplyWriter {
 
   /** Whether a name's first verdicts go where other replies can overtake them. */
   private boolean mayBeLate(List<Zone> homes, Name name, Turn turn) {
-    // A request of format 1 has the last turn, and no time for a late reply to echo.
     if (turn.equals(Turn.LAST) || !homes.stream().allMatch(this::takesLateVerdicts)) {
       return false;
     }

@@ -302,7 +302,7 @@ public final class Subscriptions implements Ledger.Listener {
       top = name;
       subtree = true;
     }
-    // Before format 3, the names that a wildcard answers for do not watch it.
+
     return subtree ? Watches.within(apex, top) : Watches.at(apex, top);
   }
 
