@@ -25,7 +25,7 @@ import org.xbill.DNS.Type;
  * no word from a neighbour. It knows nothing of how ceilings are kept.
  */
 final class GivenSerials {
-  private static final class Record {
+  private static final class Lives {
     final NavigableMap<Bars.Place, Map<Name, Integer>> given = new TreeMap<>();
 
     /** A copy from before this place is void. */
@@ -40,7 +40,7 @@ final class GivenSerials {
   }
 
   private final Referee referee;
-  private final Map<Site, Record> sites = new HashMap<>();
+  private final Map<Site, Lives> sites = new HashMap<>();
 
   /** The zones whose serials a neighbour's word has moved, which no copy can know. */
   private final Set<Name> told = new HashSet<>();
@@ -86,9 +86,9 @@ final class GivenSerials {
   }
 
   void restored(Site site, Bars.Place copy, List<Renewed> zones) {
-    Record record = of(site);
-    for (Renewed zone : copy.compareTo(record.voidBefore) < 0 ? List.<Renewed>of() : zones) {
-      for (Map<Name, Integer> serials : record.given.tailMap(copy, false).values()) {
+    Lives lives = of(site);
+    for (Renewed zone : copy.compareTo(lives.voidBefore) < 0 ? List.<Renewed>of() : zones) {
+      for (Map<Name, Integer> serials : lives.given.tailMap(copy, false).values()) {
         Integer given = serials.get(zone.apex());
         referee.require(
             given == null
@@ -99,8 +99,8 @@ final class GivenSerials {
             () -> site.name() + " is restored as " + zone + ", but gave it serial " + given);
       }
     }
-    begin(site, record.superseding);
-    zones.forEach(zone -> note(site, record.now(), zone.apex(), zone.after()));
+    begin(site, lives.superseding);
+    zones.forEach(zone -> note(site, lives.now(), zone.apex(), zone.after()));
   }
 
   void restoredWithoutCeilings(Site site) {
@@ -109,12 +109,12 @@ final class GivenSerials {
 
   /** A life that began from a copy with other ceilings voids the rest. */
   private void begin(Site site, boolean voids) {
-    Record record = of(site);
+    Lives lives = of(site);
     Bars.Place start = new Bars.Place(site.world.now(), 0);
-    record.given.put(start, new HashMap<>());
-    record.voidBefore = voids ? start : record.voidBefore;
-    record.superseding = false;
-    record.restored = true;
+    lives.given.put(start, new HashMap<>());
+    lives.voidBefore = voids ? start : lives.voidBefore;
+    lives.superseding = false;
+    lives.restored = true;
   }
 
   /** Only a jump, or an island that was restored or has jumped near it, may meet a ceiling. */
@@ -123,7 +123,7 @@ final class GivenSerials {
         && (of(site).restored || refused.adds().stream().anyMatch(add -> add.type() == Type.SOA));
   }
 
-  private Record of(Site site) {
-    return sites.computeIfAbsent(site, _ -> new Record());
+  private Lives of(Site site) {
+    return sites.computeIfAbsent(site, _ -> new Lives());
   }
 }
