@@ -16,7 +16,7 @@ TRIES = 3
 LAG_S = 30
 
 # These close the way. Other faults leave it a majority, and excuse at most LAG_S more in all.
-CLOSING = {"link-outage", "kill-relay", "kill-island", "forgetful-majority"}
+CLOSING = {"link-outage", "kill-relay", "kill-island", "forgetful-majority", "switching"}
 
 
 def read_all(site: Site, node: str) -> None:

@@ -9,7 +9,7 @@ from checker.record import Record, island_of
 from checker.samples import SAMPLES
 from checker.timing import Timing
 
-FIGURES = ("silence_ms", "updates_ms", "tickets_ms")
+FIGURES = ("silence_ms", "updates_ms", "tickets_ms", "switch_ms")
 
 
 def show_findings(title: str, findings: Findings) -> None:

@@ -54,6 +54,12 @@ def _held_at_upgrade(record: Record, seen: Seen) -> int:
     return sum(sent < raised["tharsis"] for sent, _ in seen.last_missed.values())
 
 
+def _held_at_switch(record: Record, seen: Seen) -> int:
+    """After the switch to this version, every name that was held or awaited is asked once more."""
+    ends = [event["at"] for event in record.events["switched"]]
+    return sum(sent < end for end in ends for sent, _ in seen.last_missed.values())
+
+
 def check(record: Record, seen: Seen) -> None:
     add = seen.findings.add
     entries: dict[tuple[str, int], tuple[str, str, str, str]] = {}
@@ -90,7 +96,7 @@ def check(record: Record, seen: Seen) -> None:
     names = {ticket[1] for ticket in answered}
     names |= {f"h{name[1:]}" for name in names if name[0] == "c" and zone_of(name) != ODD}
     seen.counts["names missed"] = len(names)
-    most = len(names) + _held_at_upgrade(record, seen)
+    most = len(names) + _held_at_upgrade(record, seen) + _held_at_switch(record, seen)
     for call in record.events["status"]:
         if "final" in call and call["code"] == 200 and island_of(call["node"]) == "tharsis":
             seen.counts["names requested"] = call["reply"]["requests_sent"]

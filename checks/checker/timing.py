@@ -13,6 +13,7 @@ from checker.record import Record, island_of
 
 SILENCE_MS = 50
 RESUME_MS = 1000
+SWITCH_MS = 5000
 WINDOW_S = 10
 LATE_SHARE = 0.01
 WARM_UP_S = 10
@@ -34,6 +35,8 @@ class Fault:
     silence_ms: int | None = None
     updates_ms: int | None = None
     tickets_ms: int | None = None
+    # Of a switch to this version, which every node of the island takes part in.
+    switch_ms: int | None = None
 
 
 def read_faults(path: Path, record: Record) -> list[Fault]:
@@ -78,6 +81,9 @@ class Timing:
         return found / 1000 if found >= 0 else self.length
 
     def _measure(self, fault: Fault) -> None:
+        if fault.kind == "switch":
+            span = fault.start, fault.recovered
+            fault.switch_ms = max(self._silence_ms(node, *span) for node in fault.targets)
         if len(struck := self._struck(fault)) != 1:
             return
         island = island_of(struck[0])
@@ -136,6 +142,8 @@ class Timing:
                 findings.add(f"the other nodes were silent for over {SILENCE_MS} ms", fault)
             if max(fault.updates_ms or 0, fault.tickets_ms or 0) > RESUME_MS:
                 findings.add(f"updates or tickets stopped for over {RESUME_MS} ms", fault)
+            if (fault.switch_ms or 0) > SWITCH_MS:
+                findings.add(f"a switch refused lookups for over {SWITCH_MS} ms", fault)
         if (worst := self.worst_late_share())[0] > LATE_SHARE:
             findings.add("P5 over 1% of a window's local lookups were late", *worst)
         return findings

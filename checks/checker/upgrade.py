@@ -1,13 +1,14 @@
 """Takes a lab from an earlier version's program to this one under load, as an operator would."""
 
 import signal
+import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
 from checker.faults import PROGRAM, RECOVERY_S, Faults
 from checker.workload import ISLANDS
-from harness.machine import await_true
+from harness.machine import Failure, await_true
 
 # Long enough for tickets to be pending, and for parcels to gather at the relay or to have landed.
 GATHER_S = 3
@@ -16,6 +17,9 @@ ELECTIONS = 8
 
 # Long enough for the upgraded lab to be sent every type of record.
 UNUSUAL_S = 30
+
+# What a gateway logs at each step of its switch.
+STEPS = ["the log's last", "same final state", "handing over to"]
 
 
 class Upgrade:
@@ -46,6 +50,45 @@ class Upgrade:
         self._upgrade(*self.site.founders("hellas"))
         self.site.mixed.unlink()
         time.sleep(UNUSUAL_S)
+        self._switch_all(rolled, stopped)
+
+    def _switch_all(self, first: str, second: str) -> None:
+        """Tickets are open at each switch, and a gateway of the second island dies in its own."""
+        with self.faults.fault("switching", "orbiter"):
+            with self.faults.cut_off("earth"):
+                time.sleep(GATHER_S)
+                self._switch(first)
+            time.sleep(GATHER_S)
+            self._await(self._order("orbiter"))
+            time.sleep(GATHER_S)
+            self._switch_with_kill(second)
+            self._switch("hellas")
+        self.site.events("upgrade").add("switched", at=time.monotonic())
+
+    def _switch(self, island: str) -> None:
+        with self.faults.fault("switch", *self.site.founders(island)):
+            self._await(self._order(island))
+
+    def _switch_with_kill(self, island: str) -> None:
+        nodes = self.site.founders(island)
+        victim, step = self.faults.chance.choice(nodes), self.faults.chance.choice(STEPS)
+        log = self.faults.folder / "lab" / victim / "node.log"
+        with self.faults.fault("switch-with-kill", *nodes):
+            order = self._order(island)
+            while step not in log.read_text() and order.poll() is None:
+                time.sleep(0.002)
+            with self.faults.dead(victim):
+                pass
+            self._await(order)
+
+    def _order(self, party: str) -> subprocess.Popen:
+        command = [PROGRAM, "upgrade", "--island", party, "--dir", self.faults.folder / "lab"]
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+
+    @staticmethod
+    def _await(order: subprocess.Popen) -> None:
+        if order.wait():
+            raise Failure(f"{order.args} failed")
 
     def _upgrade(self, *nodes: str) -> None:
         with self.faults.fault("upgrade", *nodes), self.faults.dead(*nodes, by=signal.SIGTERM):
