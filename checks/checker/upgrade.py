@@ -19,7 +19,7 @@ ELECTIONS = 8
 UNUSUAL_S = 30
 
 # What a gateway logs at each step of its switch.
-STEPS = ["the log's last", "same final state", "handing over to"]
+STEPS = ["the log's last", "same final state", "NextProgram - handing over"]
 
 
 class Upgrade:

@@ -38,8 +38,8 @@ class SwitchKillsIT {
     FINAL_ENTRY("the log's last", false),
     CONVERTING("same final state", true),
     CONVERTED("same final state.*converted in", false),
-    HANDING_OVER("handing over to", false),
-    STARTING("handing over to.*opened the checkpoint", false);
+    HANDING_OVER("NextProgram - handing over", false),
+    STARTING("NextProgram - handing over.*opened the checkpoint", false);
 
     private final Pattern logged;
     private final boolean converting;
