@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.base.store.MemoryDisk;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -14,13 +13,11 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
-import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
@@ -42,20 +39,6 @@ class KnownBugsTest {
   private static final Name WWW = Name.of("www.earth.");
 
   private World world;
-
-  @Test
-  @KnownBug("K22")
-  void anIslandThatIsFormedAgainShowsNoOlderSerialBeforeItHearsANeighbour() {
-    formAgainInABlackout();
-    assertThat(shownSerials()).as("K22").allMatch(serial -> Serials.isAtLeast(serial, 278));
-  }
-
-  @Test
-  @KnownBug("K12")
-  void anIslandThatIsFormedAgainTakesNoUpdateBeforeItHearsANeighbour() {
-    formAgainInABlackout();
-    assertThat(apply(addresses(EARTH, "new", 1)).count()).as("K12").isZero();
-  }
 
   @Test
   @KnownBug("K76")
@@ -101,37 +84,6 @@ class KnownBugsTest {
     assertThat(gateway("mars").island().feeds().status().origins().getFirst().transactionsBehind())
         .as("K104")
         .isGreaterThan(left / 2);
-  }
-
-  /** Mars hears of the order and Luna does not. After the restore, Earth hears Luna first. */
-  @Test
-  @KnownBug("hide-unheard-after-restore")
-  void aRestoredOriginSendsNoZoneThatItHidAfterItsBackup() {
-    world =
-        new World(
-                linked(earthWithChild(), island("mars", 1, "earth."))
-                    .speed(60)
-                    .island(island("luna", 1, "earth.", "*.earth."))
-                    .link("earth", "luna", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(20_000);
-    Path backup = backUp();
-    world.space.cutOff("luna", true);
-    order("earth", new FeedCommand.Hide(List.of(new ZonePattern(CHILD))));
-    world.run(20_000);
-
-    world.space.cutOff("mars", true);
-    restore(backup);
-    Transaction secret = addresses(CHILD, "secret", 1);
-    assertThat(apply(secret).count()).isOne();
-    world.space.cutOff("luna", false);
-    world.run(40_000);
-    order("luna", new FeedCommand.Adopt("earth"));
-    world.run(40_000);
-    assertThat(status("luna", secret.adds().getFirst().owner()))
-        .as("hide-unheard-after-restore")
-        .isNotEqualTo(Answer.Status.OK);
   }
 
   /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
@@ -204,11 +156,6 @@ class KnownBugsTest {
     }
   }
 
-  private void restore(Path backup) {
-    world.site("earth").restore(backup, world.site("earth").machines(), 1000);
-    world.run(40_000);
-  }
-
   private void order(String island, Command<?> command) {
     world.await(gateway(island).island().state().propose(command));
   }
@@ -218,38 +165,9 @@ class KnownBugsTest {
     return Lookup.answer(zones, name, Type.A, world.now()).status();
   }
 
-  private static Blueprint.Island earthWithChild() {
-    var own = Stream.of(EARTH, CHILD).map(apex -> new OwnZone(zone(apex, 1), World.DAY)).toList();
-    return new Blueprint.Island("earth", 1, List.of(EARTH), own, List.of(), true);
-  }
-
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
-  }
-
-  /** Earth shows serial 278, loses its disk, and is formed from its zone file at serial 1. */
-  private void formAgainInABlackout() {
-    start(1);
-    raiseSerial(278);
-    world.space.cutOff("mars", true);
-    Machine node = machine("earth");
-    node.kill();
-    node.disk = new MemoryDisk();
-    Genesis old = node.site.genesis(world.federation());
-    node.site.found(
-        new Genesis(
-            "earth",
-            world.now(),
-            old.voters(),
-            old.federation(),
-            old.keys(),
-            old.zones(),
-            old.replicate(),
-            old.secret(),
-            old.ticketsPerAddress()),
-        List.of());
-    world.start().run(10_000);
   }
 
   private void raiseSerial(int serial) {

@@ -32,7 +32,7 @@ public final class FeedRoutes implements RouteGroup {
     router.post(
         "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
     router.post("/v1/admin/hide", call -> hide(call, FeedCommand.Hide::new), "patterns");
-    router.post("/v1/admin/publish", call -> hide(call, FeedCommand.Publish::new), "patterns");
+    router.post("/v1/admin/publish", this::publish, "patterns", "suffix");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.get("/v1/admin/adopt", this::adoptionLoss, "island");
     router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
@@ -64,11 +64,30 @@ public final class FeedRoutes implements RouteGroup {
     call.json(200, orders.read(() -> island.feeds().adoptionLoss(origin)));
   }
 
+  private void publish(Call call) throws IOException {
+    boolean onlyOpens = call.flag("suffix");
+    hide(
+        call,
+        patterns ->
+            onlyOpens
+                ? new FeedCommand.Open(patterns.stream().map(ZonePattern::name).toList())
+                : new FeedCommand.Publish(patterns));
+  }
+
   private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)
       throws IOException {
     boolean changed = orders.give(command.apply(Orders.patterns(call)));
     call.json(
-        200, Map.of("changed", changed, "hidden", orders.read(island.feeds()::status).hidden()));
+        200,
+        orders.read(
+            () ->
+                Map.of(
+                    "changed",
+                    changed,
+                    "hidden",
+                    island.feeds().status().hidden(),
+                    "closed",
+                    island.suffixes().closed())));
   }
 
   private void refill(Call call) throws IOException {

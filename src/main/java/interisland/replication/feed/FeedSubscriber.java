@@ -60,10 +60,6 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean placeless;
 
-    /** The time of the hiding note that it has been sent, or 0. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    long noteSent;
-
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;

@@ -40,7 +40,10 @@ final class FeedCommands {
   abstract static class Hiding extends PatternOrder {
     @Override
     String describe(JsonNode result) {
-      return "Hidden from other islands: " + list(result.path("hidden"));
+      JsonNode closed = result.path("closed");
+      return "Hidden from other islands: "
+          + list(result.path("hidden"))
+          + (closed.isEmpty() ? "" : "\nClosed suffixes: " + list(closed));
     }
   }
 
@@ -54,11 +57,18 @@ final class FeedCommands {
     }
   }
 
-  @Command(name = "publish", description = "Withdraw patterns that were hidden.")
+  @Command(
+      name = "publish",
+      description = "Withdraw patterns that were hidden, or open a closed suffix.")
   static final class Publish extends Hiding {
+    @Option(
+        names = "--suffix",
+        description = "Only open these suffixes, and withdraw no pattern of the same name.")
+    private boolean suffix;
+
     @Override
     JsonNode send() throws IOException {
-      return choose("publish");
+      return post("publish", "patterns", patterns(), "suffix", suffix ? true : null);
     }
   }
 

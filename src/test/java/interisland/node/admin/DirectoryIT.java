@@ -157,6 +157,16 @@ class DirectoryIT {
                 .start();
         try {
           if (life.equals("rebuilt")) {
+            eventually(
+                () ->
+                    Shell.interisland(
+                            "resume",
+                            "--all",
+                            "--server",
+                            "127.0.0.1:" + ports[1],
+                            "--token-file",
+                            site.resolve("operator.token"))
+                        .ok());
             eventually(() -> at(lab, "tharsis", "adopt", "luna", "--accept-loss").ok());
           }
           eventually(() -> assertThat(lab.dig("tharsis-1", "crater.luna.", "TXT")).contains(life));

@@ -71,7 +71,9 @@ public enum PartialTable {
   /** Asking: origin and apex, to the epoch and sequence of the last seal of a whole replica. */
   LAST_SEALS(34),
   /** Asking: origin and apex, to nothing. Zones whose replies have yet to reach a feed's head. */
-  OVERTAKEN(36);
+  OVERTAKEN(36),
+  /** Origin: a queue, for each island, of requests that wait for a suffix to open. */
+  AWAITING_OPENING(37);
 
   private final int code;
 
