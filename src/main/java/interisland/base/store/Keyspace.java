@@ -19,7 +19,8 @@ public enum Keyspace {
   OWN_ZONES(12),
   SHOWN(13),
   SUFFIXES(14),
-  CLOCK(20);
+  CLOCK(20),
+  AUDIT(21);
 
   /** A key begins with its keyspace's code and its table's number. */
   public static final int TABLE_BYTES = 2;

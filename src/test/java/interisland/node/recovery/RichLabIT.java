@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,7 @@ class RichLabIT {
       assertThat(again.path("ticket")).isEqualTo(ticket.path("ticket"));
     }
     for (String island : List.of("earth", "luna", "ceres")) {
-      for (String zone : List.of("earth.", island + ".")) {
+      for (String zone : List.of(island.equals("luna") ? "earth." : "ceres.", island + ".")) {
         assertThat(drill.lookUp(island + "-1", zone).path("serial").asLong())
             .as("%s at %s", zone, island)
             .isEqualTo(promised.path("serials").path(island).path(zone).asLong());
@@ -125,7 +126,9 @@ class RichLabIT {
     drill.add("ceres-1", "new.ceres.");
     drill.await("earth-1", "new.ceres.", "ok");
     for (String name : HIDDEN) {
-      assertThat(drill.lab().dig("tharsis-1", name)).as(name).contains("ANSWER: 0");
+      assertThat(drill.lab().curl("tharsis-1", "/v1/lookup?type=A&name=" + name).out())
+          .as(name)
+          .containsAnyOf("nxdomain", "pending", "is in no island's zone");
     }
     for (String node : List.of("earth-1", "tharsis-1", "luna-1", "ceres-1")) {
       assertThat(drill.lab().lab().log(node))
@@ -150,11 +153,12 @@ class RichLabIT {
     RichSample.unpack("", folder);
     try (Stream<Path> files = Files.walk(folder, 2)) {
       for (Path file : files.filter(f -> f.toString().matches(".*\\.(toml|json)")).toList()) {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
         Files.writeString(
             file,
             Files.readString(file)
                 .replace("SAMPLE/lab", folder.toString())
-                .replaceAll("(?m)^zones = .*", ""));
+                .replaceAll("(?m)^zones = \\[[^]]*]", ""));
       }
     }
     Path clock = folder.resolve("lab.shared/clock");

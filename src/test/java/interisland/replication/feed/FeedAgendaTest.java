@@ -24,7 +24,8 @@ class FeedAgendaTest {
         new Context(
             earth.replica.state, earth.ledger, earth.transport, earth.directory, earth.suffixes);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
-      feeds.put("o" + i, new Feed(context, "o" + i, new Feed.State()));
+      feeds.put(
+          "o" + i, new Feed(context, new Lineages(context.store()), "o" + i, new Feed.State()));
     }
   }
 
