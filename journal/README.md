@@ -52,6 +52,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [torn-tails](torn-tails.md) | telling a torn end of the log from damage |
 | [restore](restore.md) | restores, and an island that goes back in time |
 | [wrong-clocks](wrong-clocks.md) | two times in the log, so that a clock destroys nothing |
+| [the-switch](the-switch.md) | taking a running island from one program to the next |
 
 ## Misses
 
@@ -152,6 +153,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | bug | state | |
 |---|---|---|
 | `lost_link_local_resolver_kills_island` | fixed | [notes](bugs/lost_link_local_resolver_kills_island.md) |
+| `hub_gateways_differ_after_neighbours_upgrade` | fixed | [notes](bugs/hub_gateways_differ_after_neighbours_upgrade.md) |
 | `init_root_suffix_blocks_resolver` | fixed | [notes](bugs/init_root_suffix_blocks_resolver.md) |
 | `forward_zone_rejects_outside_denial` | fixed | [notes](bugs/forward_zone_rejects_outside_denial.md) |
 | `remains_ignore_iterator_status` | no harm found | [notes](bugs/remains_ignore_iterator_status.md) |
