@@ -32,6 +32,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [following-primaries](following-primaries.md) | copying zones from an ordinary server |
 | [history-budget](history-budget.md) | one budget for the history that nobody waits for |
 | [older-serials](older-serials.md) | keeping serials rising when a history ends |
+| [serial-ceilings](serial-ceilings.md) | a bound on serials that every backup knows |
+| [load-bases](load-bases.md) | how a file shows which updates it has seen |
 
 ## The cluster
 
@@ -82,6 +84,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
 | [earlier-lives](earlier-lives.md) | an origin that is formed again, and what an adoption loses |
+| [timelines](timelines.md) | telling a zone that was removed from one that a rollback forgot |
+| [retrying-a-stopped-zone](retrying-a-stopped-zone.md) | trying a failed transaction again without holding up other zones |
 | [resume](resume.md) | why a restored island starts closed, in place of finding its lost orders |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
@@ -100,6 +104,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [long-plans](long-plans.md) | reading a plan of 100,000 contacts |
 | [party-keys](party-keys.md) | keys between parties, with no handshake |
 | [directory](directory.md) | spreading parties, plans and keys |
+| [ages-without-clocks](ages-without-clocks.md) | dating another island's word by round trips |
 | [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
@@ -443,9 +448,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
-| `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
+| `many-zones-after-a-rollback` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
-| `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
+| `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
 | `expired_first_answer_is_fresh` | fixed | [notes](bugs/expired_first_answer_is_fresh.md) |
@@ -474,8 +479,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `update_waits_when_leader_cannot_hear_follower` | fixed | [notes](bugs/update_waits_when_leader_cannot_hear_follower.md) |
 | `zone_hidden_after_rollback_stays_served` | fixed | [notes](bugs/zone_hidden_after_rollback_stays_served.md) |
 | `dispute_in_one_slice_hides_wrong_ticket` | fixed | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
-| `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
-| `later-copy-over-a-fork` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `copy_replaces_forked_partial_unseen` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `later-copy-over-a-fork` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
 | `override_of_outside_name_leaks_by_resolver` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
@@ -503,7 +508,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
-| `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
+| `secondaries-share-an-address-past-the-leap` | fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `restored-partial-of-a-moved-zone` | fixed | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `two-moves-heard-as-one` | partly fixed | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
 | `returning_gateway_counts_outage_twice` | fixed | [notes](bugs/returning_gateway_counts_outage_twice.md) |
@@ -522,7 +527,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondary_mixes_after_rewind_of_followed_zone` | fixed | [notes](bugs/secondary_mixes_after_rewind_of_followed_zone.md) |
 | `withheld-alarm-for-no-name` | fixed | [notes](bugs/withheld-alarm-for-no-name.md) |
 | `corrected_slow_clock_keeps_alarm` | partly fixed | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
-| `restore_before_primary_remove_lowers_serial` | partly fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
+| `restore_before_primary_remove_lowers_serial` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
@@ -530,7 +535,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
-| `hubs-copy-over-a-fork` | open; a fix failed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `hubs-copy-over-a-fork` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
@@ -573,9 +578,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `replay-after-a-restore-by-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `slow-clocks-set-right` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `order-about-every-zone` | open | [notes](bugs/k73-first-copy-in-one-step.md) |
-| `rewind-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
-| `older-leader-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
-| `signed-zone-does-not-leap` | open | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
+| `rewind-skips-the-comparison` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `older-leader-skips-the-comparison` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
+| `signed-zone-does-not-leap` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `confirm_below_new_delegation_is_denied` | fixed | [notes](bugs/confirm-from-another-zone.md) |
 | `confirm_in_merged_zone_is_denied` | fixed | [notes](bugs/confirm-from-another-zone.md) |
 | `load_after_new_ttl_deletes_update` | fixed | [notes](bugs/load-after-new-ttl-deletes-update.md) |
@@ -588,7 +593,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `repeated_takeover_keeps_older_serial` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `leap_waits_though_a_later_serial_was_told` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `lapsed-zone-names-the-wrong-cause` | fixed | [notes](bugs/lapsed-zone-names-the-wrong-cause.md) |
-| `many-zones-forgotten-behind-a-hub` | open | [notes](bugs/zone-number-given-out-twice.md) |
+| `many-zones-forgotten-behind-a-hub` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `move_of_unheard_zone_refuses_tickets` | partly fixed | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
 | `unheard-zone-under-a-zone` | open | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
 | `signed_zone_refuses_the_load_that_its_restore_asks_for` | fixed | [notes](bugs/signed_zone_refuses_the_load_that_its_restore_asks_for.md) |
@@ -596,7 +601,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `narrowed_suffix_forgets_island_in_between` | fixed | [notes](bugs/narrowed_suffix_forgets_island_in_between.md) |
 | `first_islands_list_frees_zone_hidden_in_between` | open; a fix failed | [notes](bugs/first_islands_list_frees_zone_hidden_in_between.md) |
 | `disputed-zone-above-raises-no-alarm` | open | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
-| `removal_after_deep_rollback_stays_served` | open | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
+| `removal_after_deep_rollback_stays_served` | fixed by [timelines](timelines.md) | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
 | `first_miss_in_a_move_floods_heartbeats` | fixed | [notes](bugs/first_miss_in_a_move_floods_heartbeats.md) |
 | `preloaded_names_cannot_be_dropped` | fixed | [notes](bugs/preloaded-names-cannot-be-dropped.md) |
 | `repeated_confirm_is_refused_in_upgrade` | fixed | [notes](bugs/repeated-confirm-is-refused-in-upgrade.md) |
@@ -616,7 +621,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `load_after_upgrade_forgets_earlier_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | `load_after_restore_forgets_later_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | `forced_first_load_forgets_kept_update` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
-| `forced-first-load-after-upgrade` | open | [notes](bugs/first-load-forgets-earlier-updates.md) |
+| `forced-first-load-after-upgrade` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |
 | K1. Someone puts an older copy of `tickets/` into a data folder within about 30 s of a power cut. The gateway may not notice, and loses its copy of its latest tickets. On an island of one gateway that is the only copy. | fixed: `older_tickets_folder_after_power_cut_goes_unseen` |  |
 | K2. The older file of a ticket journal is damaged just as a lap of the journal ends. The damage is not detected, and that gateway loses its copy of its latest tickets. | fixed | [notes](bugs/k02-journal-damage-at-a-laps-end.md) |
 | K3. A leader's store goes wrong while its zones stay right, and a returning member copies that state. The two outvote the one right member, which gives up its state and refills from the wrong one. | fixed | [notes](bugs/k03-copy-of-a-wrong-store.md) |
@@ -639,7 +644,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K20. During a zone's move, an island hears of the old origin's `zone remove` before it hears of the new suffix, or the suffix is handed over in two orders. Clients get NXDOMAIN from the zone above for names that exist. | fixed: `zone_above_denies_moving_zone`, `suffix_moved_in_two_orders_is_denied` |  |
 | K21. A resolver's zone moves to an island that has never shown it. Its serial starts again at 1, and islands that showed a later one raise `older-serial` and withhold it until `rewind`, which shows the older serial. | fixed: `moved_resolver_zone_starts_serial_again` |  |
 | K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | fixed by [resume](resume.md) |  |
-| K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | partly fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
+| K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | fixed for a backup that is not void; a rebuilding has no bound | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
 | K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K26. A gateway's state goes wrong through a bug or bad memory. It answers from that state until the members compare that part, which takes up to 80 s for a zone, and about 3 hours (a day when idle) for a row among ten million tickets. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
@@ -684,7 +689,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | partly fixed |  |
 | K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
 | K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
-| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
+| K68. A transaction fails three times at a subscriber. That zone stops and ages, there and at the islands behind it, until an operator gives an order. With an origin at 0.2, every zone in that segment stops. | fixed | [notes](retrying-a-stopped-zone.md) |
 | K69. Two large transactions cross a hub at once. The hub passes nothing on until both are whole (77 s in one case), and the replicas miss the simulation's time limit. | fixed | [notes](bugs/k69-hub-waits-for-two-transactions.md) |
 | K70. Four islands behind one relay stop sharing messages and are each sent their own, so four times the bytes cross and they miss the time limit. The cause is not known. | fixed | [notes](bugs/k70-islands-stop-sharing-messages.md) |
 | K71. An update waited 9.6 s, 15 s after a member's disk had been full. The developers' guess is that it waited for an abandoned large transaction to be dropped. | fixed | [notes](bugs/k71-large-update-waits-for-an-abandoned-one.md) |

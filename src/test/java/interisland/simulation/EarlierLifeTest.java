@@ -23,11 +23,12 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.origin.serial.ReusedSerials;
+import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.CeilingCommand.Jump;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.AdoptionLoss;
 import interisland.replication.feed.FeedCommand;
@@ -345,6 +346,7 @@ class EarlierLifeTest {
 
     assertThat(alarms("mars")).contains("new-epoch");
     assertThat(serial("earth")).isEqualTo(Integer.MAX_VALUE + 1000);
+    order("earth", new OwnZoneCommand.AllowSteps(EARTH));
     assertThat(isReused(serial("earth"))).isFalse();
   }
 
@@ -361,6 +363,7 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::start);
     world.run(120_000);
 
+    order("earth", new OwnZoneCommand.AllowSteps(EARTH));
     assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
     assertThat(isReused(reached + 1)).isFalse();
     assertThat(serial("earth")).isEqualTo(100_001_280);
@@ -371,15 +374,15 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     Path backup = backUp();
     assertThat(setSerial(1280)).isNull();
-    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.NONE);
+    assertThat(isReused(1280)).isFalse();
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
-    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+    assertThat(isReused(1280)).isTrue();
   }
 
-  private ReusedSerials.Reuse reuseOf(int serial) {
+  private boolean isReused(Name apex, int serial) {
     var earth = gateway("earth").island();
-    return new Endings(earth.state(), earth.ledger()).reuseOf(EARTH, serial);
+    return new OwnSerials(earth.state(), earth.ledger()).isReused(apex, serial);
   }
 
   @Test
@@ -388,8 +391,7 @@ class EarlierLifeTest {
     Site earth = world.site("earth");
     earth.restore(backUp(), earth.machines(), 1000, Map.of(EARTH, 300));
     world.run(40_000);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), EARTH, 305))
-        .isEqualTo(ReusedSerials.Reuse.POSSIBLE);
+    assertThat(isReused(EARTH, 305)).isTrue();
   }
 
   @ParameterizedTest
@@ -400,8 +402,7 @@ class EarlierLifeTest {
       restore(backUp());
     }
     add(SHOP, 1, true);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 3))
-        .isEqualTo(restored ? ReusedSerials.Reuse.POSSIBLE : ReusedSerials.Reuse.NONE);
+    assertThat(isReused(SHOP, 3)).isEqualTo(restored);
   }
 
   @Test
@@ -411,9 +412,8 @@ class EarlierLifeTest {
       add(SHOP, serial, true);
       order("earth", new OwnZoneCommand.Remove(SHOP));
     }
-    var store = gateway("earth").island().state().store();
-    assertThat(ReusedSerials.of(store, SHOP, 50)).isEqualTo(ReusedSerials.Reuse.KNOWN);
-    assertThat(ReusedSerials.of(store, SHOP, 51)).isEqualTo(ReusedSerials.Reuse.NONE);
+    assertThat(isReused(SHOP, 50)).isTrue();
+    assertThat(isReused(SHOP, 51)).isFalse();
   }
 
   @Test
@@ -432,7 +432,7 @@ class EarlierLifeTest {
     follow(EARTH);
     restore(backUp());
     order("earth", new UpstreamCommand.Rewind(ALL));
-    assertThat(reuseOf(280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+    assertThat(isReused(280)).isTrue();
 
     order("earth", new UpstreamCommand.Unfollow(EARTH, false));
     world.run(1000);
@@ -445,8 +445,8 @@ class EarlierLifeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1005", "true, 1006"})
-  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped, int expected) {
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped) {
     start(Neighbour.NOTHING);
     restore(backUp());
     copy(SHOP, 5);
@@ -455,7 +455,7 @@ class EarlierLifeTest {
       add(SHOP, 1);
     }
     world.run(1000);
-    assertThat(serialOf(SHOP)).isEqualTo(expected);
+    assertThat(serialOf(SHOP)).isEqualTo(1005);
   }
 
   @Test
@@ -553,6 +553,7 @@ class EarlierLifeTest {
     add(SHOP, 500_000_000);
     world.run(20_000);
     restore(backup);
+    makeRoom(SHOP, (int) 2_600_000_000L);
     add(SHOP, (int) 2_600_000_000L);
     assertThat(serialOf(SHOP)).isEqualTo((int) 2_600_000_000L);
   }
@@ -570,6 +571,7 @@ class EarlierLifeTest {
     Path backup = backUp();
     add(SHOP, 1);
     int shown = (int) 2_300_000_000L;
+    makeRoom(SHOP, shown);
     assertThat(setSerial(SHOP, shown)).isNull();
     world.run(40_000);
     world.site("mars").machines().forEach(Machine::kill);
@@ -600,8 +602,7 @@ class EarlierLifeTest {
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 5050))
-        .isEqualTo(ReusedSerials.Reuse.KNOWN);
+    assertThat(isReused(SHOP, 5050)).isTrue();
   }
 
   @ParameterizedTest
@@ -857,6 +858,13 @@ class EarlierLifeTest {
     world.run(40_000);
   }
 
+  /** This voids the backups so far. */
+  private void makeRoom(Name apex, int serial) {
+    long round = order("earth", new CeilingCommand.Supersede(List.of(new Jump(apex, serial))));
+    world.run(1000);
+    order("earth", new CeilingCommand.Superseded(round));
+  }
+
   private void add(Name apex, int serial) {
     add(apex, serial, false);
   }
@@ -876,7 +884,7 @@ class EarlierLifeTest {
   }
 
   private boolean isReused(int serial) {
-    return ReusedSerials.has(gateway("earth").island().state().store(), EARTH, serial);
+    return isReused(EARTH, serial);
   }
 
   private void ask(String island) {

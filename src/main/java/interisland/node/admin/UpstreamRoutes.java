@@ -17,10 +17,12 @@ import interisland.external.xfr.Upstream;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.Addresses;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.Headroom;
 import interisland.origin.zones.OwnZones;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
+import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -42,11 +44,13 @@ public final class UpstreamRoutes implements RouteGroup {
   private final Island island;
   private final Access access;
   private final Orders orders;
+  private final Headroom headroom;
 
   public UpstreamRoutes(Island island, Views views, Access access) {
     this.island = island;
     this.access = access;
     this.orders = new Orders(island.state(), views);
+    headroom = new Headroom(island.state(), island.ledger());
   }
 
   @Override
@@ -82,7 +86,13 @@ public final class UpstreamRoutes implements RouteGroup {
 
   private void unfollow(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    var _ = orders.give(new UpstreamCommand.Unfollow(Orders.zone(call), call.flag("drop")));
+    Name apex = Orders.zone(call);
+    Zone zone = Call.await(orders.views().read()).zones().get(apex);
+    Rr soa = zone == null || call.flag("drop") ? null : zone.soa();
+    if (soa != null) {
+      var _ = Call.await(headroom.makeFor(apex, Serials.of(soa)), Orders.PATIENCE);
+    }
+    var _ = orders.give(new UpstreamCommand.Unfollow(apex, call.flag("drop")));
     call.json(200, Map.of("changed", true));
   }
 

@@ -1,7 +1,7 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.Leaps;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -189,6 +189,9 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.state.upstream)) {
         feed.endSession();
       }
+      if (island.equals(feed.origin)) {
+        feed.state.forgottenAsked = null;
+      }
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
@@ -230,7 +233,7 @@ final class Sessions implements Transport.Reader {
     if (settings.firstLife) {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
-      new Endings(context.replica(), context.ledger()).holdBackAll();
+      new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);

@@ -94,6 +94,31 @@ class BranchesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenZoneThatIsHiddenStopsBeingShownThoughTheQuestionAboutItWasLost(boolean noticed) {
+    Runnable rollBack = earth.copyDisk(folder);
+    earth.add("late.earth", 3);
+    subscribe(ceres, "late.earth.");
+    sea.awaitEqual("late.earth", earth, ceres);
+    sea.network.lost = sent -> sent.from().equals("ceres") && sent.to().equals("earth");
+    unheard(
+        () -> {
+          rollBack.run();
+          earth.order(new FeedCommand.Hide(Archipelago.patterns("late.earth.")));
+        });
+    assertThat(ceres.zone("late.earth").info().withheld()).isFalse();
+
+    sea.network.lost = _ -> false;
+    if (noticed) {
+      earth.transport.startOver();
+    } else {
+      sea.skippedMs += 3_600_000;
+    }
+    sea.run(70_000);
+    assertThat(ceres.zone("late.earth").info().withheld()).isTrue();
+  }
+
   @Test
   void newLeadersAloneMakeNoRemovalAFork() {
     hold(true);
@@ -262,6 +287,66 @@ class BranchesTest {
     raiseSerial(2000);
     sea.run(70_000);
     assertThat(status(ceres)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void withNoRollbackASerialThatHasComeRoundIsShownOnceTheListHasItsRun() {
+    hold(false);
+    remove();
+    sea.run(70_000);
+    sea.network.open = (from, to) -> !(from.equals("hub") && to.equals("ceres"));
+    earth.add(ZONE, 3);
+    raiseSerial(1_500_000_000);
+    raiseSerial(1_500_000_000);
+    ceres.replica.entry(() -> partials.want(HOST, Type.A, false));
+    sea.run(70_000);
+    assertThat(ceres.alarms()).isEmpty();
+
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+    assertThat(status(ceres)).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norIsAReplyThatOvertakesANewListingAFork(int editsSinceTheCopy) {
+    String apex = "idle.earth.";
+    earth.add(apex, 3);
+    sea.awaitEqual(apex, earth, sea.found("vesta", apex)); // so that the hub keeps a copy
+    earth.edit(apex, editsSinceTheCopy, 1, 4);
+    ceres.replica.entry(() -> partials.want(Name.of("host1." + apex), Type.A, false));
+    sea.run(70_000);
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("hub"));
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(apex)));
+    earth.order(new FeedCommand.Publish(Archipelago.patterns(apex)));
+    ceres.replica.entry(() -> partials.want(Name.of("host2." + apex), Type.A, false));
+    sea.run(5000);
+    subscribe(ceres, apex);
+    sea.run(10_000);
+    assertThat(ceres.alarms()).isEmpty();
+
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+    sea.awaitEqual(apex, earth, ceres);
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @Test
+  void namesThatAreAdoptedAtALaterSequenceShowNoOlderSerial() {
+    hold(false);
+    Runnable rollBack = earth.copyDisk(folder);
+    raiseSerial(1000);
+    sea.run(70_000);
+    unheard(
+        () -> {
+          rollBack.run();
+          earth.edit(ZONE, 5, 1, 4);
+        });
+    ceres.order(new FeedCommand.Adopt("earth"));
+    sea.run(70_000);
+
+    assertThat(status(ceres)).isEqualTo(Status.MISS);
+    assertThat(ceres.alarms()).singleElement().asString().startsWith("older-serial");
   }
 
   private void hold(boolean whole) {

@@ -8,6 +8,7 @@ import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.LastShown;
 import interisland.replication.feed.Floors;
@@ -192,7 +193,10 @@ final class ReplyReader {
   }
 
   private void take(Origin origin, Reply reply) {
-    long confirmedAt = believed(origin, reply.time());
+    long writtenAfter = transport.writtenAfter(origin.island, reply.extras().echo());
+    long confirmedAt = believed(origin, Echo.believed(reply.time(), writtenAfter, replica));
+    long aheadMs = Math.max(0, reply.time() - confirmedAt);
+    noteAhead(origin, aheadMs);
     reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
     reply.answeredTwice().forEach(origin::expectTwoAnswers);
     Zones zones = replica.zones().snapshot();
@@ -219,7 +223,7 @@ final class ReplyReader {
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked =
             late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
-        long aheadMs = Math.max(0, reply.time() - confirmedAt);
+
         seal(
             origin,
             section,
@@ -241,6 +245,14 @@ final class ReplyReader {
     if (reply.extras().wantsReceipt()) {
       transport.send(
           origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
+    }
+  }
+
+  /** A name's own time of confirmation is by the origin's clock, so lookups allow for that. */
+  private void noteAhead(Origin origin, long aheadMs) {
+    String source = ZoneInfo.aheadSource(origin.island);
+    if (replica.zones().snapshot().confirmedAt(source) != aheadMs) {
+      replica.zones().setConfirmedAt(source, aheadMs);
     }
   }
 
@@ -345,12 +357,17 @@ final class ReplyReader {
     }
     drafts.setDigest(apex, draft.digest());
     end(origin, last);
+    if (!behind && zone.soa() == null && mayGoBack(origin, apex, seal)) {
+      if (lists.isShownForgotten(origin.island, apex)) {
+        editor.bar(apex, true);
+      } else {
+        behind = true; // until a list says whether the two are of one branch
+      }
+    }
     if (behind) {
       lists.await(origin.island, apex);
     } else {
-      if (zone.soa() == null && !lists.follows(origin.island, apex, seal.lineage())) {
-        editor.bar(apex, true); // its sequence proves nothing, so the serials must be compared
-      }
+
       editor.advance(apex, seal.soa(), seal.head());
       lists.show(origin.island, apex, seal.lineage());
     }
@@ -391,6 +408,14 @@ final class ReplyReader {
     if (section.fresh()) {
       repairs.end(origin, section.apex());
     }
+  }
+
+  /** A later sequence makes up for an older serial only on the branch that was shown. */
+  private boolean mayGoBack(Origin origin, Name apex, Seal seal) {
+    LastShown last = LastShown.read(replica.store(), apex);
+    return last != null
+        && !Serials.isAtLeast(Serials.of(seal.soa()), last.serial())
+        && !lists.follows(origin.island, apex, seal.lineage());
   }
 
   /** Whether the draft matches its seal. If not, the origin is asked to send the zone afresh. */
