@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
  */
 class SwitchKillsIT {
   private static final List<String> NODES = List.of("tharsis-1", "tharsis-2", "tharsis-3");
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A moment of the switch, by what a gateway has logged and whether its converter runs. */
   enum Step {
@@ -78,7 +78,13 @@ class SwitchKillsIT {
       drill.lab().lab().setLinkDown("earth", "tharsis", true);
       long firstSerial = drill.add("tharsis-1", "first.tharsis.");
       List<String> byRole = leaderFirst(drill);
-      List<String> victims = victim == Victim.ALL ? NODES : List.of(byRole.get(victim.ordinal()));
+      List<String> victims =
+          switch (victim) {
+            case LEADER -> byRole.subList(0, 1);
+            case ASKED -> byRole.subList(1, 2);
+            case OTHER -> byRole.subList(2, 3);
+            case ALL -> NODES;
+          };
 
       Misses misses = new Misses(drill);
       List<String> saved;
