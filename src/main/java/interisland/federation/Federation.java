@@ -1,5 +1,13 @@
 package interisland.federation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -15,9 +23,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param versions for each subject of the directory that has changed since the founding, its
  *     version
+ * @param titles the suffixes that have been offered or moved, in order
  */
-public record Federation(List<Party> parties, List<Contact> contacts, Map<String, Long> versions) {
+public record Federation(
+    List<Party> parties,
+    List<Contact> contacts,
+    Map<String, Long> versions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Title> titles) {
   public static final long MAX_VERSION = 1L << 53;
+
+  /** A stored federation leaves out its titles if it has none. */
+  public Federation {
+    titles = Objects.requireNonNullElse(titles, List.of());
+  }
+
+  /** A federation in which no suffix has moved. */
+  public Federation(List<Party> parties, List<Contact> contacts, Map<String, Long> versions) {
+    this(parties, contacts, versions, List.of());
+  }
 
   /** A federation as it was founded. */
   public Federation(List<Party> parties, List<Contact> contacts) {
@@ -47,7 +70,54 @@ public record Federation(List<Party> parties, List<Contact> contacts, Map<String
     return new Federation(
         parties.stream().map(party -> party.equals(first) ? marked : party).toList(),
         contacts,
-        versions);
+        versions,
+        titles);
+  }
+
+  public boolean isIsland(String name) {
+    Party party = party(name);
+    return party != null && party.kind() == Party.Kind.ISLAND;
+  }
+
+  public @Nullable Title title(Name suffix) {
+    return titles.stream().filter(title -> title.suffix().equals(suffix)).findFirst().orElse(null);
+  }
+
+  /** Adds what these titles know to ours. */
+  public Federation withTitles(List<Title> others) {
+    SortedMap<Name, Title> merged = new TreeMap<>();
+    Stream.concat(titles.stream(), others.stream())
+        .forEach(title -> merged.merge(title.suffix(), title, Title::merge));
+    return new Federation(parties, contacts, versions, List.copyOf(merged.values()));
+  }
+
+  /** Who holds each suffix. The caller should keep the result, which is built anew each time. */
+  public Deeds deeds() {
+    return deeds(_ -> true);
+  }
+
+  private Deeds deeds(Predicate<Name> chosen) {
+    List<Title> records = titles.stream().filter(title -> chosen.test(title.suffix())).toList();
+    Set<Name> recorded = records.stream().map(Title::suffix).collect(Collectors.toSet());
+    return new Deeds(
+        Stream.concat(
+                records.stream().flatMap(title -> Stream.ofNullable(title.deed())),
+                entered(suffix -> chosen.test(suffix) && !recorded.contains(suffix)))
+            .toList());
+  }
+
+  /** Who would hold each suffix if the parties' entries alone decided. */
+  public Deeds wishes() {
+    return new Deeds(entered(_ -> true).toList());
+  }
+
+  private Stream<Deed> entered(Predicate<Name> chosen) {
+    return parties.stream()
+        .flatMap(
+            party ->
+                party.suffixes().stream()
+                    .filter(chosen)
+                    .map(suffix -> Deed.first(suffix, party.name())));
   }
 
   /** As {@link #requireOrigin(Name, String)} for a command, as the island's format has it. */
@@ -62,29 +132,18 @@ public record Federation(List<Party> parties, List<Contact> contacts, Map<String
           Refusal.Reason.INVALID,
           "the name " + apex + " is reserved for overrides, and cannot be a zone");
     }
-    requireSuffix(apex, island);
-  }
-
-  /** Refuses a zone unless that island has the longest suffix at or above its apex. */
-  private void requireSuffix(Name apex, String island) {
-    String owner = null;
-    int longest = 0;
-    for (Party party : parties) {
-      for (Name suffix : party.suffixes()) {
-        if (suffix.length() > longest && apex.isWithin(suffix)) {
-          owner = party.name();
-          longest = suffix.length();
-        }
-      }
+    String holder = deeds(apex::isWithin).holder(apex);
+    if (island.equals(holder)) {
+      return;
     }
-    if (!island.equals(owner)) {
-      throw new Refusal(
-          Refusal.Reason.INVALID,
-          "the zone "
-              + apex
-              + (owner == null
-                  ? " is under none of the suffixes of " + island
-                  : " is under a suffix of " + owner + ", not of " + island));
+    String cause;
+    if (holder == null || !isIsland(holder)) {
+      cause = " is under none of the suffixes of " + island;
+    } else if (island.equals(wishes().holder(apex))) {
+      cause = " is still held by " + holder + ", which has yet to sign its suffix over to " + island;
+    } else {
+      cause = " is under a suffix of " + holder + ", not of " + island;
     }
+    throw new Refusal(Refusal.Reason.INVALID, "the zone " + apex + cause);
   }
 }

@@ -7,7 +7,8 @@ import java.util.List;
  * An island or a relay, as the others know it.
  *
  * @param number its node number in bundle addresses ({@code ipn:NUMBER.1})
- * @param suffixes the names that it answers for; none for a relay
+ * @param suffixes those that the authority wants it to have; none for a relay. {@link
+ *     Federation#deeds} says who holds each now
  * @param keys its public keys in text form, oldest first; none for another implementation's agent
  * @param authority whether all parties take its word on parties, keys and the plan
  */

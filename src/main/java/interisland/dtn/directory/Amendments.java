@@ -3,6 +3,7 @@ package interisland.dtn.directory;
 import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
+import interisland.federation.Title;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.federation.Federation;
@@ -39,12 +40,15 @@ final class Amendments {
       case Statement.Terms terms -> setTerms(parties, terms, before.party(terms.name()));
       case Statement.Keys keys -> setKeys(parties, keys, before.party(keys.name()));
       case Statement.Contacts plan -> contacts = checked(plan.contacts());
+      case Statement.Transfer transfer -> {
+        return before.withTitles(List.of(checked(transfer, version)));
+      }
     }
     Map<String, Long> versions = new TreeMap<>(before.versions());
     if (version > before.version(body.subject())) {
       versions.put(body.subject(), version);
     }
-    return new Federation(parties, contacts, versions);
+    return new Federation(parties, contacts, versions, before.titles());
   }
 
   /** Puts the terms that give up a suffix first, so that one order can hand it to another party. */
@@ -93,7 +97,7 @@ final class Amendments {
   /** Refuses terms that claim another party's suffix. */
   static void requireFreeSuffixes(Federation federation, Statement.Body body) {
     if (body instanceof Statement.Terms(String name, Party party) && party != null) {
-      for (Party other : settled(federation)) {
+      for (Party other : settled(federation).parties()) {
         for (Name suffix : party.suffixes()) {
           if (!other.name().equals(name) && other.suffixes().contains(suffix)) {
             throw conflict(suffix + " is already a suffix of " + other.name());
@@ -104,11 +108,11 @@ final class Amendments {
   }
 
   /**
-   * The parties, with each suffix left only to the one whose terms are newest. Two authorities, or
+   * The federation, with each suffix left only to the party whose terms are newest. Two authorities, or
    * one before and after a restore, can give it to two. All then agree, in whatever order they
    * heard.
    */
-  static List<Party> settled(Federation stated) {
+  static Federation settled(Federation stated) {
     Comparator<Party> byAge =
         Comparator.comparingLong(
                 (Party party) -> stated.version(Statement.Terms.of(party).subject()))
@@ -117,7 +121,7 @@ final class Amendments {
     for (Party party : stated.parties()) {
       party.suffixes().forEach(suffix -> owners.merge(suffix, party, BinaryOperator.maxBy(byAge)));
     }
-    return stated.parties().stream()
+    List<Party> parties = stated.parties().stream()
         .map(
             party ->
                 new Party(
@@ -130,6 +134,7 @@ final class Amendments {
                     party.keys(),
                     party.authority()))
         .toList();
+    return new Federation(parties, stated.contacts(), stated.versions(), stated.titles());
   }
 
   /** All that a federation says, with the parties' terms before their keys. */
@@ -200,6 +205,14 @@ final class Amendments {
     } catch (IllegalArgumentException e) {
       throw invalid("a key of " + keys.name() + " is not valid: " + e.getMessage());
     }
+  }
+
+  private static Title checked(Statement.Transfer transfer, long version) {
+    Title title = transfer.title();
+    if (transfer.generation() != version || version == 0 || !title.isValid()) {
+      throw invalid("the " + transfer.subject() + " is not valid");
+    }
+    return title;
   }
 
   private static List<Contact> checked(List<Contact> contacts) {

@@ -2,6 +2,8 @@ package interisland.dtn.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.federation.Deed;
+import java.util.Map;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * routes and the keyring.
  */
 public final class Directory implements StateModule<DirectoryCommand> {
+  /** Every party stores a deed's papers for good, and passes them on. */
+  public static final int MAX_PAPERS_BYTES = 4 << 20;
+
   /** For an island with no transport, as in a test of another subject. */
   private static final class Unconnected implements Notices {
     @Override
@@ -78,9 +83,23 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return federationState().federation();
   }
 
-  /** The mission time at which an authority last stated a party's terms, or 0 if none has. */
-  public long termsStatedAt(String party) {
-    return federation().version(new Statement.Terms(party, null).subject());
+  /**
+   * Signs over a suffix that this island holds and an authority has offered. Only in a command.
+   *
+   * @param papers for the taker alone, at most {@link #MAX_PAPERS_BYTES}
+   */
+  public void convey(Deed deed, byte[] papers) {
+    federationState().convey(deed, papers);
+  }
+
+  /** Whether {@link #takePapers} has anything to give. */
+  public boolean hasPapers() {
+    return !federationState().inbox.isEmpty();
+  }
+
+  /** Gives, once, the papers that have come with deeds to this island. Only in a command. */
+  public Map<Deed, byte[]> takePapers() {
+    return federationState().inbox.take();
   }
 
   public Routes routes() {

@@ -19,7 +19,7 @@ public sealed interface DirectoryCommand extends Command<Boolean> {
    * Adds a file's parties, or changes their entries.
    *
    * @param replaceKeys whether to take a known party's keys, and nothing else of its entry. A local
-   *     order also takes the entries and the plan that have later versions in the file
+   *     order also takes the entries, deeds and plan that are newer in the file
    */
   record Introduce(Federation file, boolean replaceKeys, boolean local)
       implements DirectoryCommand {}

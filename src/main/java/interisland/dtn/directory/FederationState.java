@@ -2,6 +2,9 @@ package interisland.dtn.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
+import interisland.federation.Deed;
+import interisland.federation.Title;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one party, island or relay, knows of its federation, and who may change it. Authorities
  * state parties, keys and plans. Any other party can only replace its own keys, one version at a
- * time. The store's owner changes it, and any thread may read its {@link #topology}.
+ * time, and sign over a suffix that it holds. The store's owner changes it, and any thread may read its {@link #topology}.
  */
 final class FederationState {
   private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
@@ -52,13 +55,14 @@ final class FederationState {
   final Store store;
   final Alarms alarms;
   final StatementLog log;
+  final DeedInbox inbox;
   private final Curves curves;
   private final BooleanSupplier takesRivals;
   private final Runnable changed;
   private final Map<String, PartyKey> parsed = new HashMap<>();
 
-  /** By neighbour, the version of each subject that was refused for its issuer. Not stored. */
-  private final Map<String, Map<String, Long>> lacking = new HashMap<>();
+  /** By neighbour and subject, the tests that end the alarm for a refused statement. Not stored. */
+  private final Map<String, Map<String, Predicate<Federation>>> lacking = new HashMap<>();
 
   private volatile @Nullable Known known;
 
@@ -82,6 +86,7 @@ final class FederationState {
     this.alarms = alarms;
     this.changed = changed;
     log = new StatementLog(store);
+    inbox = new DeedInbox(store);
     byte[] saved = store.get(KEY);
     known = saved == null ? null : index(Cbor.decode(saved, Contents.class));
   }
@@ -167,7 +172,20 @@ final class FederationState {
                     new Statement(
                         self, Math.max(now, federation().version(body.subject()) + 1), body))
             .toList();
-    issue(statements, contents());
+    Federation wanted = Amendments.settled(amended(contents(), statements).federation());
+    // The offers go first, so that no party takes a changed entry for a move.
+    Stream<Statement> transfers =
+        Conveyancing.ordered(federation(), wanted, now).stream()
+            .map(transfer -> new Statement(self, transfer.generation(), transfer));
+    issue(Stream.concat(transfers, statements.stream()).toList(), contents());
+  }
+
+  /** Signs a deed of a suffix that this party holds, with papers that only the taker can read. */
+  void convey(Deed deed, byte[] papers) {
+    byte[] sealed = DeedInbox.seal(topology().keyring(), deed, papers);
+    issue(
+        List.of(new Statement(self, deed.generation(), new Statement.Conveyed(deed, sealed))),
+        contents());
   }
 
   /**
@@ -200,11 +218,11 @@ final class FederationState {
   }
 
   /**
-   * Takes the entries and the plan that are newer in an export, and then overrules. The statements
+   * Takes the entries, the deeds and the plan that are newer in an export, and then overrules. The statements
    * that made them may be signed with a key that has since been retired.
    */
   void catchUp(List<Statement.Body> bodies, Federation export) {
-    Contents next = contents();
+    Contents next = withTitles(contents(), export.titles());
     List<Statement.Body> newer = Amendments.newer(next.federation(), export);
     for (Statement.Body body : newer) {
       next = amended(next, body, export.version(body.subject()));
@@ -245,7 +263,20 @@ final class FederationState {
     }
   }
 
-  /** An operator's change that goes no further. A later statement replaces it. */
+  /** Takes the deeds and offers that are newer in an export. */
+  void takeTitles(Federation export) {
+    Contents next = withTitles(contents(), export.titles());
+    if (!next.equals(contents())) {
+      save(next);
+    }
+  }
+
+  private static Contents withTitles(Contents before, List<Title> titles) {
+    return new Contents(
+        before.federation().withTitles(titles), before.privateKeys(), before.switchedAt());
+  }
+
+  /** An operator's change that goes no further, and moves nothing. A later statement replaces it. */
   void overrule(List<Statement.Body> bodies, Federation source) {
     overrule(contents(), bodies, source);
   }
@@ -256,7 +287,10 @@ final class FederationState {
       Amendments.requireFreeSuffixes(next.federation(), body);
       next = amended(next, body, source.version(body.subject()));
     }
-    save(requireSelf(next));
+    List<Title> unmoved =
+        Conveyancing.unmoved(
+            Amendments.settled(before.federation()), Amendments.settled(next.federation()));
+    save(requireSelf(withTitles(next, unmoved)));
     bodies.forEach(body -> confirm(body.subject()));
     // Every neighbour sends its statements again, and they are judged anew.
     lacking.keySet().forEach(neighbour -> alarms.clear(REJECTED, neighbour));
@@ -290,29 +324,28 @@ final class FederationState {
     try {
       statement = signed.read();
       String subject = statement.body().subject();
-      if (log.covers(subject, statement.version())) {
+      if (log.covers(statement.logSubject(), statement.version())) {
         return Optional.empty();
       }
       String fault = fault(statement, signed);
-      long known = federation().version(subject);
+      Predicate<Federation> isKnown = isKnown(statement);
       boolean replaces =
-          statement.version() == known && fault == null && replacesExport(statement.body());
-      if (statement.version() <= known && !replaces) {
+          statement.version() == federation().version(subject)
+              && fault == null
+              && replacesExport(statement.body());
+      if (isKnown.test(federation()) && !replaces) {
         // We had it from a file, but those behind us may not have.
         if (fault == null) {
-          log.append(statement, signed);
+          keep(statement, signed);
         }
         return Optional.empty();
       }
       if (fault != null) {
-        Map<String, Long> versions = lacking.computeIfAbsent(neighbour, _ -> new HashMap<>());
-        if (versions.size() < Amendments.MAX_PARTIES) {
-          versions.put(subject, statement.version());
+        var subjects = lacking.computeIfAbsent(neighbour, _ -> new HashMap<>());
+        if (subjects.size() < Amendments.MAX_PARTIES) {
+          subjects.put(subject, isKnown);
         }
         throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + subject + "' " + fault);
-      }
-      if (!takesRivals.getAsBoolean()) {
-        Amendments.requireFreeSuffixes(federation(), statement.body());
       }
       next = amended(contents(), statement.body(), statement.version());
       next = requireSelf(next);
@@ -324,21 +357,41 @@ final class FederationState {
       return Optional.empty();
     }
     save(next);
-    log.append(statement, signed);
+    keep(statement, signed);
     confirm(statement.body().subject());
     clearAlarms(neighbour);
     return Optional.of(statement.body());
+  }
+
+  private static Predicate<Federation> isKnown(Statement statement) {
+    if (statement.body() instanceof Statement.Conveyed conveyed) {
+      return new Statement.Conveyed(conveyed.deed(), new byte[0])::isKnownTo;
+    }
+    if (statement.body() instanceof Statement.Offered offered) {
+      return offered::isKnownTo;
+    }
+    String subject = statement.body().subject();
+    long version = statement.version();
+    return federation -> version <= federation.version(subject);
+  }
+
+  private void keep(Statement statement, Statement.Signed signed) {
+    log.append(statement, signed);
+    if (statement.body() instanceof Statement.Conveyed conveyed
+        && conveyed.deed().holder().equals(self)
+        && conveyed.deed().giver().equals(statement.issuer())
+        && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
+      inbox.put(topology().keyring(), statement.issuer(), conveyed);
+    }
   }
 
   /** A neighbour's alarm lasts while what it passed on is newer than what is known here. */
   private void clearAlarms(String heard) {
     lacking.putIfAbsent(heard, new HashMap<>());
     lacking.forEach(
-        (neighbour, versions) -> {
-          versions
-              .entrySet()
-              .removeIf(each -> each.getValue() <= federation().version(each.getKey()));
-          if (versions.isEmpty()) {
+        (neighbour, subjects) -> {
+          subjects.values().removeIf(isKnown -> isKnown.test(federation()));
+          if (subjects.isEmpty()) {
             alarms.clear(REJECTED, neighbour);
           }
         });
@@ -353,6 +406,16 @@ final class FederationState {
     }
     if (issuer.authority()) {
       return null;
+    }
+    if (statement.body() instanceof Statement.Conveyed conveyed) {
+      if (conveyed.papers().length > DeedInbox.MAX_SEALED_BYTES
+          || log.isFull(statement.logSubject())) {
+        return "is too large, or is one too many";
+      }
+      // A deed that has been overtaken changes nothing here, and is only passed on.
+      return conveyed.isKnownTo(federation())
+          ? null
+          : Conveyancing.fault(federation(), issuer.name(), conveyed.deed());
     }
     if (!subject.equals(Statement.Keys.subjectOf(issuer.name()))) {
       return "is stated by " + issuer.name() + ", which is no authority";
@@ -376,14 +439,18 @@ final class FederationState {
 
   /** Signs with the keys as they were, which is how others know us. */
   private void issue(List<Statement> statements, Contents before) {
+    Contents next = requireSelf(amended(before, statements));
+    statements.forEach(statement -> log.append(statement, statement.sign(topology().keyring())));
+    save(next);
+  }
+
+  private Contents amended(Contents before, List<Statement> statements) {
     Contents next = before;
     for (Statement statement : statements) {
       Amendments.requireFreeSuffixes(next.federation(), statement.body());
       next = amended(next, statement.body(), statement.version());
     }
-    next = requireSelf(next);
-    statements.forEach(statement -> log.append(statement, statement.sign(topology().keyring())));
-    save(next);
+    return next;
   }
 
   private Contents amended(Contents before, Statement.Body body, long version) {
@@ -432,7 +499,7 @@ final class FederationState {
     return new Known(
         contents,
         new Topology(
-            new Federation(Amendments.settled(stated), contacts, stated.versions()),
+            new Federation(Amendments.settled(stated).parties(), contacts, stated.versions(), stated.titles()),
             routes,
             new Keyring(
                 self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids())));

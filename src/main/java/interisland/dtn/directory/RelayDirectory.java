@@ -118,6 +118,7 @@ public final class RelayDirectory {
                 isNewer(file, body.subject())
                     || (!before.contains(body) && !isOutdated(file, body)))
         .forEach(edits::add);
+    federationState.takeTitles(file);
     PartyKey newest = keys.getLast();
     String text = newest.publicKey().text();
     if (!edits.isEmpty()) {

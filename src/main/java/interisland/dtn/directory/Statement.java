@@ -1,5 +1,9 @@
 package interisland.dtn.directory;
 
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Federation;
+import interisland.federation.Title;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.base.codec.Cbor;
 import interisland.federation.Party;
@@ -11,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One party's word on one subject of the directory. The highest version of a subject stands.
  *
- * @param issuer an authority; or, for a party's keys, that party
+ * @param issuer an authority; for a party's keys, also that party; for a deed, also the giver
  */
 record Statement(String issuer, long version, Body body) {
   static final String PLAN = "plan";
@@ -51,6 +55,78 @@ record Statement(String issuer, long version, Body body) {
     public String subject() {
       return PLAN;
     }
+  }
+
+  /** A step in the move of a suffix. Its statement's version is the generation that it names. */
+  sealed interface Transfer extends Body {
+    long generation();
+
+    /** What it adds to the record of its suffix. */
+    Title title();
+
+    /** Whether the federation has this step, or a deed that has overtaken it. */
+    boolean isKnownTo(Federation federation);
+  }
+
+  /**
+   * An authority's offer.
+   *
+   * @param from the suffix's own deed until now, or null if the deed above governs it
+   */
+  record Offered(Name suffix, @Nullable Deed from, Title.Offer offer) implements Transfer {
+    @Override
+    public String subject() {
+      return "offer of " + suffix + " to " + offer.taker();
+    }
+
+    @Override
+    public long generation() {
+      return offer.generation();
+    }
+
+    @Override
+    public Title title() {
+      return new Title(suffix, from, List.of(offer));
+    }
+
+    @Override
+    public boolean isKnownTo(Federation federation) {
+      Title known = federation.title(suffix);
+      return known != null && known.has(offer);
+    }
+  }
+
+  /**
+   * A deed.
+   *
+   * @param papers what the giver tells the taker alone, sealed. An authority's deed has none
+   */
+  record Conveyed(Deed deed, byte[] papers) implements Transfer {
+    @Override
+    public String subject() {
+      return "deed of " + deed.suffix();
+    }
+
+    @Override
+    public long generation() {
+      return deed.generation();
+    }
+
+    @Override
+    public Title title() {
+      return new Title(deed.suffix(), deed, List.of());
+    }
+
+    @Override
+    public boolean isKnownTo(Federation federation) {
+      Title known = federation.title(deed.suffix());
+      return known != null && known.merge(title()).equals(known);
+    }
+  }
+
+  /** The subject under which the log keeps it. No party's deed can take the place of another's. */
+  String logSubject() {
+    return body instanceof Conveyed ? body.subject() + " by " + issuer : body.subject();
   }
 
   /** A statement as it is kept and passed on. */

@@ -57,7 +57,7 @@ final class StatementLog {
   }
 
   void append(Statement statement, Statement.Signed signed) {
-    Row row = new Row(end + 1, statement.body().subject(), statement.version(), signed);
+    Row row = new Row(end + 1, statement.logSubject(), statement.version(), signed);
     NavigableMap<Long, Long> replaced =
         row.subject().equals(Statement.PLAN) ? positions.remove(Statement.PLAN) : null;
     store.put(key(row.position()), Cbor.encode(row));

@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.federation.Title;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Timekeeper;
 import interisland.cluster.state.Views;
@@ -142,12 +143,20 @@ public final class DirectoryRoutes implements RouteGroup {
       return new Federation(
           federation.parties(),
           federation.contacts(),
-          new TreeMap<>(Map.copyOf(federation.versions())));
+          new TreeMap<>(Map.copyOf(federation.versions())),
+          checked(given.titles()));
     } catch (NullPointerException _) {
       throw new Refusal(
           Refusal.Reason.INVALID,
           "the body lacks a field; it has the form that GET /v1/admin/federation gives");
     }
+  }
+
+  private static List<Title> checked(List<Title> titles) {
+    if (!titles.stream().allMatch(Title::isValid)) {
+      throw new Refusal(Refusal.Reason.INVALID, "a suffix's deed or offers are not valid");
+    }
+    return titles;
   }
 
   private void outlook(Call call) throws IOException {

@@ -1,5 +1,6 @@
 package interisland.node.config;
 
+import interisland.federation.Title;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -59,7 +60,9 @@ public final class FederationFile {
         .forEach(entry -> versions.put(entry.getKey(), entry.getValue()));
     List<Path> plans = new ArrayList<>();
     List<Contact> contacts = plan(top, parties, warnings, plans::add);
-    return new Contents(new Federation(parties, contacts, versions), List.copyOf(plans));
+    List<Title> titles = top.entries("deeds", DeedTables::read);
+    return new Contents(
+        new Federation(parties, contacts, versions).withTitles(titles), List.copyOf(plans));
   }
 
   /**
@@ -141,6 +144,7 @@ public final class FederationFile {
     new TreeMap<>(federation.versions())
         .forEach(
             (subject, version) -> top.getOrCreateTable("versions").set(List.of(subject), version));
+    federation.titles().forEach(title -> DeedTables.write(top, title));
     if (!federation.contacts().isEmpty()) {
       top.set("contacts", federation.contacts().stream().map(FederationFile::entry).toList());
     }

@@ -96,7 +96,7 @@ final class PartyCommands {
         names = "--replace-keys",
         description =
             "Take back a known party that was rebuilt or restored: only its keys change."
-                + " With --local, also take the entries and the plan that are newer in the file.")
+                + " With --local, also take the entries, deeds and plan that are newer in the file.")
     private boolean replaceKeys;
 
     @Override
@@ -105,8 +105,7 @@ final class PartyCommands {
       done =
           "Entered " + read.parties().stream().map(Party::name).collect(Collectors.joining(", "));
       return change(
-          new Federation(
-              read.parties(), replaceKeys && local ? read.contacts() : List.of(), read.versions()),
+          replaceKeys && local ? read : new Federation(read.parties(), List.of(), read.versions()),
           "parties/add",
           "replace_keys",
           replaceKeys);

@@ -1,0 +1,103 @@
+package interisland.dtn.directory;
+
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.federation.Federation;
+import interisland.federation.Title;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a suffix changes hands in the directory. An authority offers it, and its holder signs the
+ * deed. So a holder can give a suffix only to the island that an authority chose, and an authority
+ * takes one only from an island that it removes.
+ */
+final class Conveyancing {
+  private Conveyancing() {}
+
+  /**
+   * What an authority must state before it changes the parties' entries. A suffix that no deed has
+   * ever governed needs nothing, since its entry gives it generation 0.
+   */
+  static List<Statement.Transfer> ordered(Federation before, Federation after, long now) {
+    Deeds held = before.deeds();
+    Deeds wanted = after.wishes();
+    List<Statement.Transfer> transfers = new ArrayList<>();
+    for (Name suffix : suffixes(before, after)) {
+      Deed deed = held.of(suffix);
+      if (deed == null) {
+        continue;
+      }
+      Deed own = held.at(suffix);
+      Title title = before.title(suffix);
+      long generation =
+          Math.max(now, Math.max(deed.generation(), title == null ? 0 : title.generation()) + 1);
+      if (after.isIsland(deed.holder())) {
+        // A suffix that nobody is to have stays with its holder, and so does what that has hidden.
+        String taker = Objects.requireNonNullElse(wanted.holder(suffix), deed.holder());
+        boolean onlyInItsEntry = title == null && wanted.at(suffix) == null;
+        if (onlyInItsEntry || !taker.equals(promised(title, own))) {
+          transfers.add(new Statement.Offered(suffix, own, new Title.Offer(generation, taker)));
+        }
+      } else {
+        String taker = Objects.requireNonNullElse(wanted.holder(suffix), Deed.NOBODY);
+        if (own == null || !own.holder().equals(taker)) {
+          transfers.add(
+              new Statement.Conveyed(new Deed(suffix, generation, generation, taker, Deed.NOBODY), new byte[0]));
+        }
+      }
+    }
+    return transfers;
+  }
+
+  private static @Nullable String promised(@Nullable Title title, @Nullable Deed deed) {
+    Title.Offer offer = title == null ? null : title.newestOffer();
+    return offer != null ? offer.taker() : deed != null ? deed.holder() : null;
+  }
+
+  /** The records that keep a change which goes no further from moving any suffix. */
+  static List<Title> unmoved(Federation before, Federation after) {
+    Deeds held = before.deeds();
+    Deeds next = after.deeds();
+    List<Title> titles = new ArrayList<>();
+    for (Name suffix : suffixes(before, after)) {
+      Deed deed = held.of(suffix);
+      if (deed != null
+          && after.isIsland(deed.holder())
+          && !Objects.equals(held.at(suffix), next.at(suffix))) {
+        titles.add(new Title(suffix, held.at(suffix), List.of()));
+      }
+    }
+    return titles;
+  }
+
+  private static SortedSet<Name> suffixes(Federation before, Federation after) {
+    SortedSet<Name> suffixes = new TreeSet<>();
+    before.titles().forEach(title -> suffixes.add(title.suffix()));
+    Stream.concat(before.parties().stream(), after.parties().stream())
+        .forEach(party -> suffixes.addAll(party.suffixes()));
+    return suffixes;
+  }
+
+  /** Why an island that is no authority may not sign this deed, or null if it may. */
+  static @Nullable String fault(Federation federation, String issuer, Deed deed) {
+    Deed old = federation.deeds().of(deed.suffix());
+    if (old == null || !old.holder().equals(issuer) || !deed.giver().equals(issuer)) {
+      return "is signed by " + issuer + ", which does not hold that suffix";
+    }
+    Title title = federation.title(deed.suffix());
+    if (title == null
+        || !title.offers().contains(new Title.Offer(deed.generation(), deed.holder()))) {
+      return "gives away a suffix that no authority has offered";
+    }
+    return deed.since() == deed.generation() || deed.continues(old)
+        ? null
+        : "misstates since when its holder has had the suffix";
+  }
+}
