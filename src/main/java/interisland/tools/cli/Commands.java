@@ -56,11 +56,13 @@ final class Commands {
           BackupCommand.class,
           RestoreCommand.class,
           SalvageCommand.class,
+          ResumeCommand.class,
           VouchCommand.class,
           SkipCommand.class,
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
+          ConvertCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 
