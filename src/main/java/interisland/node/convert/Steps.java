@@ -8,6 +8,7 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
+          new HidingStep(), //
           new RelayStep());
 
   private Steps() {}

@@ -36,7 +36,6 @@ final class LargeUpload {
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
   LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent) {
-
     this.replica = replica;
     Map<Boolean, List<Rr>> soas =
         whole.adds().stream()
