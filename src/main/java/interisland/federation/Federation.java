@@ -96,6 +96,10 @@ public record Federation(
     return deeds(_ -> true);
   }
 
+  public @Nullable String holder(Name name) {
+    return deeds(name::isWithin).holder(name);
+  }
+
   private Deeds deeds(Predicate<Name> chosen) {
     List<Title> records = titles.stream().filter(title -> chosen.test(title.suffix())).toList();
     Set<Name> recorded = records.stream().map(Title::suffix).collect(Collectors.toSet());
@@ -132,7 +136,7 @@ public record Federation(
           Refusal.Reason.INVALID,
           "the name " + apex + " is reserved for overrides, and cannot be a zone");
     }
-    String holder = deeds(apex::isWithin).holder(apex);
+    String holder = holder(apex);
     if (island.equals(holder)) {
       return;
     }

@@ -1,20 +1,37 @@
 package interisland.zone;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import interisland.dns.Name;
 
-/**
- * An island's authority over a suffix.
- *
- * @param listed whether we follow that island's zone list, so that a name in no known zone is in
- *     none
- * @param awaited whether a zone here is on its way from another origin, so that such a name misses
- */
-public record Claim(Name suffix, String island, boolean listed, @JsonIgnore boolean awaited) {
-  /** The island of an awaited zone that is under no suffix. */
+/** An island's authority over a suffix. No zone above the suffix denies the names under it. */
+public record Claim(Name suffix, String island, State state) {
+  /** The island of awaited names whose holder was removed. */
   public static final String NOBODY = "";
 
+  /** What becomes of a name that no known zone under the suffix has. They are saved by number. */
+  public enum State {
+    /** We do not have that island's zone list, so the name misses and is asked of it. */
+    UNLISTED,
+    /** We have the list, so the name is in no zone. */
+    LISTED,
+    /** The name's zone is between two origins. It misses, and there is nobody to ask yet. */
+    AWAITED,
+    /** As {@link #LISTED}, but that island's root or {@code arpa} zone may have the name. */
+    MERGED
+  }
+
   public Claim(Name suffix, String island, boolean listed) {
-    this(suffix, island, listed, false);
+    this(suffix, island, listed ? State.LISTED : State.UNLISTED);
+  }
+
+  public static Claim awaited(Name suffix, String island) {
+    return new Claim(suffix, island, State.AWAITED);
+  }
+
+  public boolean listed() {
+    return state == State.LISTED || state == State.MERGED;
+  }
+
+  public boolean awaited() {
+    return state == State.AWAITED;
   }
 }

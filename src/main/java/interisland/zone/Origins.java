@@ -11,8 +11,7 @@ import java.util.TreeMap;
 
 /** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
 record Origins(List<Claim> claims, Map<String, Long> confirmations) {
-  private static final int LISTED = 1;
-  private static final int AWAITED = 2;
+  private static final Claim.State[] STATES = Claim.State.values();
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());
@@ -23,8 +22,7 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
     for (long left = in.varint(); left > 0; left--) {
       Name suffix = Name.fromWire(in.sized());
       String island = in.text();
-      int state = in.u8();
-      origins.claims.add(new Claim(suffix, island, state == LISTED, state == AWAITED));
+      origins.claims.add(new Claim(suffix, island, STATES[in.count(STATES.length - 1)]));
     }
     for (long left = in.varint(); left > 0; left--) {
       origins.confirmations.put(in.text(), in.u64());
@@ -35,8 +33,7 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   ByteWriter write(ByteWriter out) {
     out.varint(claims.size());
     for (Claim claim : claims) {
-      int state = claim.awaited() ? AWAITED : claim.listed() ? LISTED : 0;
-      out.sized(claim.suffix().wire()).text(claim.island()).u8(state);
+out.sized(claim.suffix().wire()).text(claim.island()).varint(claim.state().ordinal());
     }
     out.varint(confirmations.size());
     new TreeMap<>(confirmations).forEach((origin, time) -> out.text(origin).u64(time));

@@ -27,28 +27,13 @@ final class TableZones implements Zones {
 
   @Override
   public @Nullable Zone enclosing(byte[] name, int from, int to) {
-    Claim awaited = null;
     for (int at = from; at < to; at += name[at] + 1) {
       Zone zone = zones.get(name, at, to);
-      if (zone != null) {
-        return awaited == null || holdsFor(awaited, zone, Name.fromWire(name, from)) ? zone : null;
+      if (zone != null || claims.get(name, at, to) != null) {
+        return zone;
       }
-      Claim claim = claims.get(name, at, to);
-      if (claim != null && !claim.awaited()) {
-        return null;
-      }
-      awaited = awaited == null ? claim : awaited;
     }
     return null;
-  }
-
-  /** Whether the island that awaits a zone has records at this very name in the zone above. */
-  private static boolean holdsFor(Claim awaited, Zone above, Name name) {
-    Verdict verdict =
-        above.whole() && above.info().origin().equals(awaited.island()) && !above.at(name).isEmpty()
-            ? above.verdict(name)
-            : null;
-    return verdict != null && verdict.kind() == Verdict.Kind.EXISTS;
   }
 
   @Override
@@ -75,7 +60,8 @@ final class TableZones implements Zones {
     return zones.values();
   }
 
-  List<Claim> claims() {
+  @Override
+  public List<Claim> claims() {
     return claims.values();
   }
 

@@ -20,12 +20,6 @@ public record ZoneInfo(
   /** A partial replica is as fresh as the last reply of its origin. */
   public static final long WITH_REPLIES = -2;
 
-  /**
-   * The name under which {@link Zones#confirmedAt} keeps the time since which this island has had a
-   * zone under another's suffix. It is no island's name.
-   */
-  public static final String CEDED_SOURCE = " ceded";
-
   /** The name under which {@link Zones#confirmedAt} keeps the time of an origin's last reply. */
   public static String replySource(String origin) {
     return origin + " replies";

@@ -1,5 +1,6 @@
 package interisland.zone;
 
+import java.util.List;
 import interisland.dns.Name;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,6 @@ public interface Zones {
 
   /**
    * The zone with the longest apex at or above the name, unless a longer claim lies between them.
-   * An {@linkplain Claim#awaited awaited} one lets through the names that have records there.
    */
   default @Nullable Zone enclosing(Name name) {
     return enclosing(name.wire(), 0, name.length());
@@ -31,19 +31,14 @@ public interface Zones {
 
   @Nullable Claim claim(byte[] name, int from, int to);
 
+  /** In an order that depends only on which claims there are. */
+  List<Claim> claims();
+
   /** Whether another island may have a zone for the name that we have not heard of. */
   default boolean isUnlisted(byte[] name, int from, int to) {
     Claim claim = claim(name, from, to);
     return claim != null
         && (claim.awaited() || (!claim.listed() && confirmedAt(claim.island()) != ALWAYS));
-  }
-
-  /** Whether a zone that is between two origins is nearer to the name than the enclosing one. */
-  default boolean isAwaited(byte[] name, int length, @Nullable Zone enclosing) {
-    Claim claim = claim(name, 0, length);
-    return claim != null
-        && claim.awaited()
-        && (enclosing == null || enclosing.apex().length() < claim.suffix().length());
   }
 
   /** In an order that depends only on which zones there are. */
@@ -57,22 +52,11 @@ public interface Zones {
     long time = zone.info().confirmedAt();
     if (time == ZoneInfo.WITH_ORIGIN) {
       time = confirmedAt(zone.info().origin());
-      time = time == ALWAYS ? ownUntil(zone) : time;
     } else if (time == ZoneInfo.WITH_REPLIES) {
       time = confirmedAt(ZoneInfo.replySource(zone.info().origin()));
     }
     // A confirmation in the future was timed by a wrong clock, and vouches for nothing.
     return time == ALWAYS ? 0 : Math.abs(now - time);
-  }
-
-  /** An own zone whose suffix has gone to another island may have been changed there since. */
-  private long ownUntil(Zone zone) {
-    long cededAt = confirmedAt(ZoneInfo.CEDED_SOURCE);
-    if (cededAt == 0) {
-      return ALWAYS;
-    }
-    Claim claim = claim(zone.apex());
-    return claim != null && claim.island().equals(zone.info().origin()) ? ALWAYS : cededAt;
   }
 
   default boolean isStale(Zone zone, long now) {

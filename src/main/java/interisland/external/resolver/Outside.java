@@ -113,16 +113,6 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     }
   }
 
-  @Override
-  public void pass(Name apex, int serial) {
-    OutsideZone zone = zones.get(apex);
-    if (zone != null && !Serials.isNewer(zone.serial(), serial)) {
-      zone.leap(
-          Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP));
-      partials.changed(apex, List.of());
-    }
-  }
-
   Collection<OutsideZone> zones() {
     return zones.values();
   }

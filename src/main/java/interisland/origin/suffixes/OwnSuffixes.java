@@ -1,5 +1,8 @@
 package interisland.origin.suffixes;
 
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A suffix that <em>awaits resume</em> is neither served nor published, takes no updates and
  *       follows no primary. The island may have forgotten orders about it, which only its operator
  *       can know.
- *   <li>An <em>outdated</em> zone is treated likewise until it is removed, since another island has
- *       had it after the backup that it came from.
+ *   <li>An <em>outdated</em> zone is treated likewise until it is removed, since its suffix has
+ *       gone to another island.
  * </ul>
  *
  * <p>An own zone is {@linkplain interisland.zone.ZoneInfo#barred barred} exactly while {@link
@@ -70,6 +73,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
   private @Nullable Federation reviewedFederation;
 
   private long reviewedVersion;
+
+  private @Nullable Federation indexedFederation;
+  private Deeds deeds = new Deeds(List.of());
 
   public OwnSuffixes(StateContext replica, Ledger ledger, Supplier<Federation> federation) {
     this.replica = replica;
@@ -145,10 +151,23 @@ public final class OwnSuffixes implements StateModule<Resume> {
     return state.version;
   }
 
-  /** This island's suffixes, in order. */
+  /** The suffixes that this island holds, in order. */
   public List<Name> all() {
-    Party self = federation.get().party(replica.island());
-    return self == null ? List.of() : self.suffixes().stream().sorted().toList();
+    Stream<Name> held =
+        deeds().all().stream().filter(deed -> deed.holder().equals(replica.island())).map(Deed::suffix);
+    return Stream.concat(held, state.closed.turnedOn().stream().filter(this::isOurs))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // as in finishEntry()
+  private Deeds deeds() {
+    if (indexedFederation != federation.get()) {
+      indexedFederation = federation.get();
+      deeds = indexedFederation.deeds();
+    }
+    return deeds;
   }
 
   /** The suffixes, and the zones that were left out, which an order to resume can name. */
@@ -216,6 +235,11 @@ public final class OwnSuffixes implements StateModule<Resume> {
   /** Whether {@link #outdated} was called for this zone. */
   public boolean isOutdated(Name apex) {
     return outdated.contains(apex);
+  }
+
+  /** A live view, only for reading. */
+  public NavigableSet<Name> outdatedZones() {
+    return Collections.unmodifiableNavigableSet(outdated);
   }
 
   @Override
@@ -292,7 +316,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   private void showAlarms() {
-    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed(), outdated);
+    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed());
   }
 
   /** A zone that is lost before it is resumed may have been another island's for any time. */
@@ -315,7 +339,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   private boolean isOurs(Name name) {
-    return replica.island().equals(federation.get().owner(name));
+    return replica.island().equals(deeds().holder(name));
   }
 
   private Stream<Zone> ownZones() {

@@ -14,8 +14,7 @@ final class SuffixAlarms {
       StateContext replica,
       boolean resumeDue,
       List<Name> awaiting,
-      List<Name> closed,
-      NavigableSet<Name> outdated) {
+      List<Name> closed) {
     show(
         replica,
         "awaits-resume",
@@ -33,15 +32,6 @@ final class SuffixAlarms {
             ("the names under %s miss at other islands, as this island cannot know what was hidden there."
                     + " `interisland hide` what must stay here, and then run `interisland publish %s`")
                 .formatted(closed, closed.getFirst()));
-    show(
-        replica,
-        "moved-before-restore",
-        !outdated.isEmpty(),
-        () ->
-            ("%d zone(s), among them %s, moved away before this island was restored, so their names miss."
-                    + " `zone remove` each once its new island has it. If its suffix has come back, then `zone add` that island's export,"
-                    + " or this one's if no other island ever had the zone")
-                .formatted(outdated.size(), outdated.first()));
   }
 
   private static void show(

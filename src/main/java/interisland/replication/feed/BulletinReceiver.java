@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.Preparation;
 import interisland.replication.feed.wire.Catalog;
@@ -33,13 +34,15 @@ final class BulletinReceiver {
 
   private final Context context;
   private final Heartbeats heartbeats;
+  private final Runnable claimsChanged;
 
   /**
    * By origin, this node's reading of the long list that is stored. It can always be made again.
    */
   private final Map<String, Reading> readings = new HashMap<>();
 
-  BulletinReceiver(Context context, Heartbeats heartbeats) {
+  BulletinReceiver(Context context, Heartbeats heartbeats, Runnable claimsChanged) {
+    this.claimsChanged = claimsChanged;
     this.context = context;
     this.heartbeats = heartbeats;
   }
@@ -52,7 +55,7 @@ final class BulletinReceiver {
     SignedHeartbeat beat = judge(feed, list, feed.catalog.rootAfter(change));
     if (beat != null) {
       heartbeats.take(feed, beat, change);
-      taken(feed, bulletin);
+      taken(feed);
     }
   }
 
@@ -115,7 +118,7 @@ final class BulletinReceiver {
       if (to == ToldList.END) {
         end(feed);
         heartbeats.take(feed, beat, Catalog.Change.NONE, intake.arrivedAt);
-        taken(feed, list.bulletin);
+        taken(feed);
       }
     }
   }
@@ -155,6 +158,7 @@ final class BulletinReceiver {
 
   private void end(Feed feed) {
     feed.state.intake = null;
+    claimsChanged.run();
     readings.remove(feed.origin);
     context.store().delete(key(feed));
   }
@@ -194,8 +198,11 @@ final class BulletinReceiver {
    * Checks the signature, and gives the heartbeat if it is to be taken. A new epoch is only
    * offered.
    */
-  private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] root) {
+  private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] zonesRoot) {
     Feed.State state = feed.state;
+    ListedDeeds deeds =
+        list.bulletin.complete() || list.bulletin.deeds() != null ? list.bulletin.deeds() : state.deeds;
+    byte[] root = ListedDeeds.root(zonesRoot, deeds);
     SignedHeartbeat told = list.bulletin.beat();
     boolean sameEpoch = told.epoch() == feed.epoch();
     SignedHeartbeat beat =
@@ -213,7 +220,9 @@ final class BulletinReceiver {
       state.hideOrders = list.bulletin.hideOrders();
       state.nextZoneId = list.bulletin.nextZoneId();
       compare(feed, list.bulletin.numberings(), sameEpoch);
-      new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
+      if (feed.list(deeds)) {
+        claimsChanged.run();
+      }
       return beat;
     } else {
       if (state.offeredEpoch != told.epoch()) {
@@ -239,8 +248,7 @@ final class BulletinReceiver {
     }
   }
 
-  private void taken(Feed feed, FeedMessage.Bulletin bulletin) {
-    heartbeats.reclaim(feed, Set.copyOf(bulletin.ceded()));
+  private void taken(Feed feed) {
     Feed.State state = feed.state;
     state.reusedFrom = null;
     state.beating = true;

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.ListedDeeds;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -41,6 +42,14 @@ final class Feed {
 
     /** Counts the heartbeats taken here. */
     long version;
+
+    /** What the list speaks for. Null until a heartbeat has said, and then only generation 0. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable ListedDeeds deeds;
+
+    /** The version at which the deeds last changed. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long deedsVersion;
 
     /** The source of numbers for seals, folders and generations. */
     long counter;
@@ -158,10 +167,6 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long aheadMs;
 
-    /** Our zones whose records {@link Vetting} keeps from leaving. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    NavigableSet<Name> unvetted = new TreeSet<>();
-
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;
@@ -259,6 +264,16 @@ final class Feed {
     return ++state.counter;
   }
 
+  /** Takes the deeds of the heartbeat that is about to be taken, and says whether they differ. */
+  boolean list(@Nullable ListedDeeds deeds) {
+    boolean differ = !Objects.equals(deeds, state.deeds);
+    if (differ) {
+      state.deeds = deeds;
+      state.deedsVersion = state.version + 1;
+    }
+    return differ;
+  }
+
   long epoch() {
     return state.beat.epoch();
   }
@@ -278,7 +293,7 @@ final class Feed {
   }
 
   boolean holdsBack(Zone zone) {
-    return own && (SerialGuard.isHeldBack(origin, zone) || state.unvetted.contains(zone.apex()));
+    return own && SerialGuard.isHeldBack(origin, zone);
   }
 
   boolean wants(Name apex) {

@@ -43,6 +43,15 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** After a restore, shows an origin's zones as they are held, and stale. Format 2. */
   record ServeStale(String origin) implements FeedCommand {}
 
+  /**
+   * Has a zone that left with its suffix removed once its new origin lists it. Gives false for any
+   * other zone.
+   */
+  record Release(Name apex) implements FeedCommand {}
+
+  /** Stops waiting for a zone that came with its suffix. Its names are then denied. */
+  record GiveUp(Name apex) implements FeedCommand {}
+
   /** The leader's: makes a heartbeat of our own zones. */
   record Heartbeat() implements FeedCommand {}
 
@@ -58,8 +67,8 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tells the subscribers from before a restore that their sessions are gone. */
   record Disown() implements FeedCommand {}
 
-  /** The leader's: notes which zones are still between two origins. Format 4. */
-  record ReviewMoves() implements FeedCommand {}
+  /** The leader's: signs over a suffix that an authority has offered to another island. */
+  record Convey() implements FeedCommand {}
 
   /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
   record Spool(byte[] message) implements FeedCommand {}

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.dns.ZonePattern;
 import interisland.federation.Party;
 import interisland.replication.feed.wire.Catalog;
@@ -129,10 +130,19 @@ final class FeedFounding {
     }
     Catalog.Change change = new Catalog.Change(listings, List.of());
     long now = context.replica().time();
-    heartbeats.take(
-        feed,
-        new SignedHeartbeat(epoch, 1, now, feed.catalog.rootAfter(change), new byte[0]),
-        change);
+    ListedDeeds deeds =
+        ListedDeeds.of(
+            registry.tenures.deeds(),
+            feed.origin,
+            apex ->
+                zones.stream()
+                    .filter(zone -> zone.apex().equals(apex))
+                    .findAny()
+                    .map(zone -> zone.built().get())
+                    .orElse(null));
+    var _ = feed.list(deeds);
+    byte[] root = ListedDeeds.root(feed.catalog.rootAfter(change), deeds);
+    heartbeats.take(feed, new SignedHeartbeat(epoch, 1, now, root, new byte[0]), change);
     context.editor().setConfirmedAt(feed.origin, now);
     for (int i = 0; i < sorted.size(); i++) {
       SeedZone zone = sorted.get(i);

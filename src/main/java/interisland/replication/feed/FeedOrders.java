@@ -68,9 +68,7 @@ final class FeedOrders {
   List<ZonePattern> publish(List<ZonePattern> patterns) {
     List<ZonePattern> before = registry.get().settings.hidden;
     for (ZonePattern pattern : patterns) {
-      if (!before.contains(pattern)
-          && !registry.get().settings.hiddenBeyond.contains(pattern.name())
-          && registry.get().own().state.unvetted.stream().noneMatch(pattern::matches)) {
+      if (!before.contains(pattern)) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND,
             pattern + " is not among the hidden patterns, which are " + before);

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
@@ -185,7 +186,7 @@ final class FeedSender {
     long nextZoneId = feed.state.nextZoneId;
     Numberings numberings =
         complete || feed.catalog.isReshapedAfter(listSent) ? feed.numberings() : Numberings.NONE;
-    List<Long> ceded = ceded(feed);
+    ListedDeeds deeds = feed.state.deedsVersion > listSent ? feed.state.deeds : null;
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -203,20 +204,8 @@ final class FeedSender {
               hideOrders,
               nextZoneId,
               numberings,
-              ceded);
+              deeds);
         });
-  }
-
-  private List<Long> ceded(Feed feed) {
-    if (!feed.own) {
-      return new CededListings(context.store(), feed.origin).ids();
-    }
-    return registry.get().moves.ceded.stream()
-        .map(feed.catalog::get)
-        .filter(Objects::nonNull)
-        .map(Listing::id)
-        .sorted()
-        .toList();
   }
 
   /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */

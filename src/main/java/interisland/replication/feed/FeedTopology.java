@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import interisland.federation.Deeds;
+import interisland.federation.Title;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
@@ -36,8 +38,10 @@ final class FeedTopology {
   final Federation federation;
   private final Routes routes;
   private final String self;
-  private final SortedMap<Name, String> suffixes = new TreeMap<>();
-  private final Map<Name, String> owners;
+  private final Deeds deeds;
+  private final Deeds wishes;
+  private final Map<Name, Title> titles;
+  private final List<Title> offered;
   private final Set<String> islands = new HashSet<>();
   private final Map<String, String> upstreams = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
@@ -54,10 +58,16 @@ final class FeedTopology {
     for (Party party : federation.parties()) {
       if (party.kind() == Party.Kind.ISLAND) {
         islands.add(party.name());
-        party.suffixes().forEach(suffix -> suffixes.putIfAbsent(suffix, party.name()));
       }
     }
-    owners = new HashMap<>(suffixes);
+    deeds = federation.deeds();
+    wishes = federation.wishes();
+    titles = federation.titles().stream().collect(Collectors.toMap(Title::suffix, title -> title));
+    offered =
+        federation.titles().stream()
+            .filter(this::isOursToSign)
+            .sorted(Comparator.comparingInt(title -> -title.suffix().length()))
+            .toList();
     Map<String, List<Contact>> contactsTo =
         federation.contacts().stream().collect(Collectors.groupingBy(Contact::to));
     PriorityQueue<Reach> queue = new PriorityQueue<>(Comparator.comparingLong(Reach::lightMs));
@@ -79,22 +89,37 @@ final class FeedTopology {
     return islands.contains(name);
   }
 
-  SortedMap<Name, String> suffixes() {
-    return suffixes;
+  Deeds deeds() {
+    return deeds;
   }
 
-  /** The island with the longest suffix at or above the name. */
+  /** See {@link Federation#wishes}. */
+  Deeds wishes() {
+    return wishes;
+  }
+
+  /** The island that holds the name. */
   @Nullable String owner(Name name) {
-    return owner(owners, name);
+    String holder = deeds.holder(name);
+    return holder != null && isIsland(holder) ? holder : null;
   }
 
-  static @Nullable String owner(Map<Name, String> owners, Name name) {
-    for (Name suffix = name; ; suffix = suffix.parent()) {
-      String island = owners.get(suffix);
-      if (island != null || suffix.isRoot()) {
-        return island;
-      }
-    }
+  /** Whether a suffix at or above the name has ever been offered or moved. */
+  boolean hasTitleOver(Name name) {
+    return !titles.isEmpty() && Deeds.nearest(name, titles::get) != null;
+  }
+
+  /** The suffixes whose newest offer this island has yet to sign, longest first. */
+  List<Title> offered() {
+    return offered;
+  }
+
+  /** An offer to the holder itself calls a move off, or gives the suffix a deed of its own. */
+  private boolean isOursToSign(Title title) {
+    Title.Offer offer = title.newestOffer();
+    return offer != null
+        && self.equals(deeds.holder(title.suffix()))
+        && (title.deed() == null || !offer.taker().equals(self));
   }
 
   /** The patterns by each island that may have a zone that they choose. */
@@ -107,12 +132,9 @@ final class FeedTopology {
         origins.add(owner);
       }
       if (pattern.name().isWildcard()) {
-        suffixes.forEach(
-            (suffix, island) -> {
-              if (suffix.isWithin(pattern.base())) {
-                origins.add(island);
-              }
-            });
+        deeds.all().stream()
+            .filter(deed -> deed.suffix().isWithin(pattern.base()) && isIsland(deed.holder()))
+            .forEach(deed -> origins.add(deed.holder()));
       }
       origins.forEach(
           origin -> result.computeIfAbsent(origin, key -> new ArrayList<>()).add(pattern));

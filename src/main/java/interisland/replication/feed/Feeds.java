@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.federation.Deed;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -65,7 +66,7 @@ public final class Feeds implements StateModule<FeedCommand> {
       OwnSuffixes suffixes) {
     context = new Context(replica, ledger, transport, directory, suffixes);
     serving = new Serving(context, () -> registry().topology());
-    replicas = new Replicas(context, () -> registry().topology(), new Broadcast());
+    replicas = new Replicas(context, () -> registry().claims, new Broadcast());
     heartbeats =
         new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
     publisher =
@@ -73,15 +74,14 @@ public final class Feeds implements StateModule<FeedCommand> {
             context,
             heartbeats,
             this::isHidden,
-            apex -> registry().vetting.holds(apex),
-            apex -> registry().successions.needsMark(apex));
+            () -> registry().tenures);
     hiding =
         new Hiding(
             context,
             this::registry,
             publisher,
             apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
-    BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats);
+    BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats, () -> registry().claims.reviewSoon());
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
     Handover handover = new Handover(context, () -> registry().topology());
@@ -101,13 +101,12 @@ public final class Feeds implements StateModule<FeedCommand> {
           @Override
           public void committed(Name apex, Head before, Ledger.Owners owners) {
             infoChanged(apex);
-            registry().successions.committed(apex, owners);
           }
 
           @Override
           public void replaced(Name apex) {
             registry().moves.replaced(apex);
-            registry().vetting.replaced(apex);
+            registry().tenures.replaced(apex);
             publisher.replaced(registry().own(), apex);
           }
         });
@@ -174,7 +173,8 @@ public final class Feeds implements StateModule<FeedCommand> {
 
     @Override
     public void listed(String origin) {
-      registry().updateClaims(replicas);
+      registry().claims.reviewSoon();
+      registry().claims.review(replicas, serving);
       listeners.forEach(listener -> listener.listed(origin));
     }
 
@@ -223,19 +223,26 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().topology().believed(origin, stated, now);
   }
 
-  /** Starts following the lists that will tell of an awaited name's zone. Only in a command. */
-  public void followFor(Name name) {
-    registry().successions.followFor(name);
+  /** See {@link Tenures#isElsewhere}. */
+  public boolean isElsewhere(Name name) {
+    return registry().tenures.isElsewhere(name);
   }
 
-  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
-  public boolean isMoving(Name name) {
-    return registry().successions.isMoving(name);
+  /** Whether a name's suffix has moved, and the island that now holds it has sent no list yet. */
+  public boolean awaitsFirstList(Name name) {
+    Deed deed = registry().tenures.deeds().of(name);
+    Feed feed = deed == null ? null : registry().feeds.get(deed.holder());
+    return deed != null && deed.since() > 0 && (feed == null || !feed.listed());
   }
 
-  /** Whether an own zone is no longer under this island's suffixes. */
-  public boolean isCeded(Name apex) {
-    return registry().moves.ceded.contains(apex);
+  /** Whether a zone has come here with its suffix, and has been neither added nor given up. */
+  public boolean isAwaited(Name apex) {
+    return registry().tenures.awaited().containsKey(apex);
+  }
+
+  /** See {@link Tenures#isPromised}. */
+  public boolean isPromised(Name apex, byte[] digest, boolean force) {
+    return registry().tenures.isPromised(apex, digest, force);
   }
 
   /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
@@ -296,32 +303,19 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Whether nothing at this name may leave the island for now. */
   public boolean isClosed(Name name) {
-    return context.suffixes().isClosed(name);
+    Tenures tenures = registry().tenures;
+    return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name)) || tenures.isAwaited(name);
   }
 
   /** Changes whenever {@link #isClosed} may have, for any name. */
   public long closedVersion() {
-    return context.suffixes().version();
+    return context.suffixes().version() + registry().tenures.state.version;
   }
 
   /** Whether a hidden pattern is this very name, which is then taken for the apex of a zone. */
   public boolean isHiddenByName(Name apex) {
     return !apex.isWildcard()
-        && (registry().settings.hidden.contains(new ZonePattern(apex))
-            || registry().settings.hiddenBeyond.contains(apex));
-  }
-
-  /** Whether an own zone may not leave yet, as a move may have lost an order to hide it. */
-  public boolean isHidingInDoubt(Name apex) {
-    Feed own = registry().feeds.get(context.island());
-    return own != null && own.state.unvetted.contains(apex);
-  }
-
-  /**
-   * Whether a resolver's zone may not tell of a name yet, as a move may have lost such an order.
-   */
-  public boolean isHidingInDoubt(Name apex, Name name) {
-    return registry().vetting.bars(apex, name);
+        && registry().settings.hidden.contains(new ZonePattern(apex));
   }
 
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
@@ -333,14 +327,13 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void infoChanged(Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && !zone.whole()) {
-      registry().vetting.replaced(apex); // the ledger does not tell of a resolver's new zone
+      registry().tenures.replaced(apex); // the ledger does not tell of a resolver's new zone
     }
     publisher.changed(registry().own(), apex);
   }
 
   /** At founding, once our zones and the directory are there: sets our subscriptions. */
   public void found(List<ZonePattern> patterns) {
-    registry().vetting.founded();
     begin(patterns);
     founding().greet();
   }
@@ -430,6 +423,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   @Override
   public Object apply(FeedCommand command) {
+    followDeeds();
     // An earlier command of this entry may have replaced a zone that this one has by number.
     hiding.followSuffixes();
     publisher.finishEntry(registry().own());
@@ -445,8 +439,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         List<ZonePattern> hidden =
             patterns.stream().filter(each -> !hiding.isClosedSuffix(each)).toList();
         boolean shown = hiding.announce(orders.publish(hidden));
-        boolean vouched = hiding.vouchFor(hidden);
-        return hiding.open(patterns) || vouched || shown;
+        return hiding.open(patterns) || shown;
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
       case FeedCommand.Adopt(String origin) -> {
@@ -466,11 +459,19 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
       case FeedCommand.Disown _ -> sessions.disown();
-      case FeedCommand.ReviewMoves _ ->
-          registry()
-              .successions
-              .review()
-              .forEach(apex -> publisher.replaced(registry().own(), apex));
+      case FeedCommand.Convey _ -> {
+        boolean signed = new Giving(context, registry()).sign(hiding);
+        followDeeds(); // no later command of this entry may change a zone that has left
+        return signed;
+      }
+      case FeedCommand.Release(Name apex) -> {
+        return registry().moves.release(apex);
+      }
+      case FeedCommand.GiveUp(Name apex) -> {
+        boolean awaited = registry().tenures.endWait(apex);
+        hiding.follow(apex);
+        return awaited;
+      }
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
       case FeedCommand.SendAlike(var send, var others) ->
@@ -487,11 +488,18 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
   }
 
+  private void followDeeds() {
+    if (new Taking(context, registry(), hiding).follow()) {
+      hiding.relist();
+      publisher.listDeeds(registry().own());
+    }
+  }
+
   @Override
   public void finishEntry() {
+    followDeeds();
     publisher.finishEntry(registry().own());
     registry().reconcile(replicas);
-    hiding.followMoves();
     hiding.followSuffixes();
     // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
     publisher.finishEntry(registry().own());

@@ -142,20 +142,6 @@ final class Heartbeats {
     return time;
   }
 
-  /** Once a list is taken: lets its heartbeat confirm the zones that are no longer ceded. */
-  void reclaim(Feed feed, Set<Long> stillCeded) {
-    CededListings ceded = new CededListings(context.store(), feed.origin);
-    for (long id : ceded.ids()) {
-      if (!stillCeded.contains(id)) {
-        ceded.remove(id);
-        Listing listing = feed.catalog.get(id);
-        if (listing != null) {
-          replicas.refresh(feed, listing);
-        }
-      }
-    }
-  }
-
   /** One that has no list, and was sent none, takes its first without an operator's order. */
   private static boolean takesAnyEpoch(FeedSubscriber subscriber) {
     return subscriber.state.beat == Cursor.NONE && subscriber.state.listSent == Cursor.NONE;

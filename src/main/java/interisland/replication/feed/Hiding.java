@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import java.util.function.Predicate;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.zones.Endings;
@@ -17,16 +18,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-
-/**
- * Follows up changes to what may leave the island: its hidden patterns, and its closed suffixes. It
- * runs only while a command is applied.
- */
-final class Hiding {
-  /**
-   * Zones that move here take patterns only up to this many, so that the operator has some left.
-   */
-  private static final int PATTERNS_FOR_MOVES = Choice.MAX_PATTERNS - 100;
 
   private final Context context;
   private final Supplier<Registry> registry;
@@ -57,7 +48,11 @@ final class Hiding {
         follow(apex);
       }
     }
-    registry.get().vetting.settle().forEach(this::follow);
+    Tenures tenures = registry.get().tenures;
+    if (!tenures.awaited().isEmpty()) {
+      tenures.awaited().keySet().stream().filter(apex -> differs(old, apex)).forEach(this::follow);
+      tenures.changed();
+    }
     publisher.finishEntry(own);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs) {
@@ -68,12 +63,11 @@ final class Hiding {
   }
 
   private boolean differs(Choice old, Name apex) {
-    return old.matches(apex) != registry.get().isHidden(apex)
-        && !registry.get().settings.hiddenBeyond.contains(apex);
+    return old.matches(apex) != registry.get().isHidden(apex);
   }
 
   /** What other islands may know of a zone has changed. */
-  private void follow(Name apex) {
+  void follow(Name apex) {
     publisher.replaced(registry.get().own(), apex);
     changed.accept(apex);
   }
@@ -125,11 +119,13 @@ final class Hiding {
   }
 
   /**
-   * Hides what a suffix's last island did. Returns false, and does nothing, if that is too many.
+   * Hides what a suffix's last island did, in place of the outdated patterns. Returns false, and
+   * does nothing, if that is too many.
    */
-  boolean inherit(List<ZonePattern> patterns) {
+  boolean inherit(List<ZonePattern> patterns, Predicate<ZonePattern> outdated) {
     List<ZonePattern> before = registry.get().settings.hidden;
-    List<ZonePattern> after = Stream.concat(before.stream(), patterns.stream()).distinct().toList();
+    List<ZonePattern> after =
+        Stream.concat(before.stream().filter(outdated.negate()), patterns.stream()).distinct().toList();
     if (after.size() > Choice.MAX_PATTERNS) {
       return false;
     }
@@ -153,75 +149,23 @@ final class Hiding {
   /** Brings the list and the replies in step, once suffixes have been opened or closed. */
   void followSuffixes() {
     Registry.Settings settings = registry.get().settings;
-    if (settings.suffixesFollowed == context.suffixes().version()) {
-      return;
+    if (settings.suffixesFollowed != context.suffixes().version()) {
+      relist();
     }
+  }
+
+  /** Brings the list and the replies in step with all that may leave. */
+  void relist() {
+    Registry.Settings settings = registry.get().settings;
     settings.suffixesFollowed = context.suffixes().version();
     Feed own = registry.get().own();
     SortedSet<Name> apexes = new TreeSet<>(context.suffixes().all());
     apexes.addAll(context.suffixes().awaiting());
+    apexes.addAll(registry.get().tenures.awaited().keySet());
     own.catalog.all().forEach(listing -> apexes.add(listing.apex()));
     context.editor().snapshot().all().stream()
         .filter(zone -> zone.info().origin().equals(context.island()))
         .forEach(zone -> apexes.add(zone.apex()));
     apexes.stream().filter(apex -> publisher.isMislisted(own, apex)).forEach(this::follow);
-  }
-
-  /** Hides the zones that have moved here and were hidden. */
-  void followMoves() {
-    Registry.Settings settings = registry.get().settings;
-    List<Name> moved =
-        registry.get().hiddenMoves.finishEntry().stream()
-            .filter(apex -> !registry.get().isHidden(apex))
-            .toList();
-    if (!moved.isEmpty()) {
-      List<ZonePattern> before = settings.hidden;
-      int room = Math.clamp(PATTERNS_FOR_MOVES - before.size(), 0, moved.size());
-      Stream<ZonePattern> added = moved.stream().limit(room).map(ZonePattern::new);
-      registry.get().hide(Stream.concat(before.stream(), added).toList());
-      List<Name> beyond = moved.subList(room, moved.size());
-      settings.hiddenBeyond.addAll(beyond);
-      beyond.forEach(this::follow);
-      var _ = announce(before);
-    }
-    registry.get().vetting.finishEntry().forEach(this::follow);
-  }
-
-  /** An old origin names some of the zones that it hid. */
-  void hear(String island, List<ZonePattern> apexes) {
-    registry.get().hiddenMoves.hear(island, apexes);
-    followMoves();
-  }
-
-  /**
-   * An old origin has named all that it hid under some suffixes, or with none is ready to be asked.
-   */
-  void ceded(String island, Control.Ceded answer) {
-    followMoves();
-    if (registry.get().hiddenMoves.heardWhole(island) && !answer.suffixes().isEmpty()) {
-      registry.get().vetting.answered(island, answer).forEach(this::follow);
-    } else {
-      registry.get().vetting.askAgain(island);
-    }
-  }
-
-  /**
-   * On an order to publish: lets out the zones that await their old island, or are hidden without a
-   * pattern. Says if there were any.
-   */
-  boolean vouchFor(List<ZonePattern> patterns) {
-    SortedSet<Name> hiddenBeyond = registry.get().settings.hiddenBeyond;
-    List<ZonePattern> beyond =
-        patterns.stream().filter(each -> hiddenBeyond.contains(each.name())).toList();
-    for (ZonePattern pattern : beyond) {
-      hiddenBeyond.remove(pattern.name());
-      follow(pattern.name());
-    }
-    if (!beyond.isEmpty()) {
-      record(beyond);
-    }
-    List<Name> freed = registry.get().vetting.release(new Choice(patterns)::matches);
-    freed.forEach(this::follow);
-    return !freed.isEmpty() || !beyond.isEmpty();
   }
 }

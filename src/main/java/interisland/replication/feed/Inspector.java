@@ -66,13 +66,7 @@ final class Inspector {
           .values()
           .forEach(subscriber -> subscribers.add(downstream(feed, subscriber)));
     }
-    List<ZonePattern> hidden = new ArrayList<>(registry.settings.hidden);
-    registry.settings.hiddenBeyond.stream()
-        .filter(apex -> context.zone(apex) != null)
-        .map(ZonePattern::new)
-        .filter(pattern -> !registry.settings.hidden.contains(pattern))
-        .forEach(hidden::add);
-    return new FeedStatus(registry.settings.patterns, hidden, origins, subscribers);
+    return new FeedStatus(registry.settings.patterns, registry.settings.hidden, origins, subscribers);
   }
 
   private static FeedStatus.Origin origin(Feed feed, FeedTopology topology) {
@@ -243,13 +237,6 @@ final class Inspector {
       }
       checkStopped(feed, now);
       state.outrunBy.forEach(island -> raiseRolledBack(context, island));
-      if (!state.unvetted.isEmpty()) {
-        now.put(
-            new Key("hiding-unheard", feed.origin),
-            ("%d zone(s), among them %s, miss at other islands until the island that had their suffix says whether it hid them."
-                    + " To go on without it, run `interisland publish %2$s` or `interisland hide %2$s`")
-                .formatted(state.unvetted.size(), state.unvetted.first()));
-      }
       if (!feed.own
           && (state.unconfirmed || state.recovering)
           && feed.listed()
@@ -268,8 +255,7 @@ final class Inspector {
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
-    checkCeded(registry, now);
-    checkAwaited(registry, now);
+    new MoveAlarms(context, registry).check((kind, subject, cause) -> now.put(new Key(kind, subject), cause));
     Alarms alarms = context.replica().alarms();
     raised.keySet().stream()
         .filter(key -> !now.containsKey(key))
@@ -323,41 +309,6 @@ final class Inspector {
                   stopped.size(),
                   feed.catalog.require(stopped.getFirst()).apex(),
                   feed.state.failure));
-    }
-  }
-
-  private static void checkAwaited(Registry registry, Map<Key, String> alarms) {
-    Successions.Loss loss = registry.successions.overdue();
-    if (loss != null) {
-      alarms.put(
-          new Key("zone-awaited", loss.island()),
-          ("names under %s miss, as %s may still have a zone there. Add that zone here, or remove it there."
-                  + " If that island is gone for good, run `interisland party remove %2$s`")
-              .formatted(loss.suffix(), loss.island()));
-    }
-  }
-
-  private void checkCeded(Registry registry, Map<Key, String> alarms) {
-    NavigableSet<Name> ceded = registry.moves.ceded;
-    if (!ceded.isEmpty()) {
-      String owner =
-          Objects.requireNonNullElse(registry.topology().owner(ceded.first()), "no island");
-      String warning =
-          ceded.stream()
-              .filter(registry::isHidden)
-              .findFirst()
-              .map(
-                  apex ->
-                      ". "
-                          + apex
-                          + " is hidden here, and its export says so. If it moves without one, first `interisland hide` it there")
-              .orElse("");
-      alarms.put(
-          new Key("zone-moved", owner),
-          ("%d own zone(s), among them %s, are now under a suffix of %s. No other island shows them."
-                      + " Add each there from `interisland zone export %2$s`, and then remove it here")
-                  .formatted(ceded.size(), ceded.first(), owner)
-              + warning);
     }
   }
 

@@ -69,8 +69,8 @@ final class Leader {
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
-    if (registry.get().successions.isReviewDue()) {
-      propose(new FeedCommand.ReviewMoves(), () -> {});
+    if (new Giving(context, registry.get()).due() != null) {
+ propose(new FeedCommand.Convey(), () -> {});
     }
     crowding.count(registry.get().feeds.values());
     agenda.changed(context.island());

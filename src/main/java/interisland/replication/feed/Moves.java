@@ -1,35 +1,28 @@
 package interisland.replication.feed;
 
+import org.jspecify.annotations.Nullable;
 import interisland.dns.Name;
-import interisland.origin.serial.RestoredSerials;
+import interisland.federation.Deeds;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
-import interisland.zone.Claim;
 import interisland.zone.Zone;
-import interisland.zone.ZoneInfo;
-import interisland.zone.Zones;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Keeps the zones in step with the suffixes when a suffix changes hands. A replica goes as soon as
- * its origin has lost the suffix. An own zone is <em>ceded</em>: it stays until an operator removes
- * it, as it may hold changes that the new origin lacks. The state loop owns it.
+ * Keeps the replicas in step when a suffix changes hands. A replica goes as soon as its origin's
+ * list no longer speaks for it. An own zone is <em>ceded</em>: it may be the only copy, so it stays,
+ * unserved, until an operator has removed it and the new origin lists it. The state loop owns it.
  */
 final class Moves {
-  /**
-   * Our own zones under a suffix that is no longer ours. This follows from the zones and their
-   * claims.
-   */
-  final NavigableSet<Name> ceded = new TreeSet<>();
+  /** Our own zones under another island's deed. This follows from the zones and the deeds. */
+  private final NavigableSet<Name> ceded = new TreeSet<>();
 
   /** The ceded zones that were replaced or removed in this log entry. */
   private final SortedSet<Name> vacated = new TreeSet<>();
-
-  /** Whether the zones have the time from which the ceded ones age. */
-  private boolean aging;
 
   private final Context context;
   private final Registry registry;
@@ -40,32 +33,30 @@ final class Moves {
     this.context = context;
     this.registry = registry;
     findCeded();
-    aging = context.editor().snapshot().confirmedAt(ZoneInfo.CEDED_SOURCE) != 0;
   }
 
   private void findCeded() {
-    Zones zones = context.editor().snapshot();
     ceded.clear();
-    for (Zone zone : zones.all()) {
-      if (zone.info().origin().equals(context.island()) && isDisowned(zones, zone)) {
-        ceded.add(zone.apex());
+    context.suffixes().outdatedZones().stream().filter(apex -> !isOurs(apex)).forEach(ceded::add);
+  }
+
+  private boolean isOurs(Name name) {
+    return context.island().equals(registry.tenures.deeds().holder(name));
+  }
+
+  boolean hasCededZoneOver(Name name) {
+    return !ceded.isEmpty() && Deeds.nearest(name, apex -> ceded.contains(apex) ? apex : null) != null;
+  }
+
+  /** After deeds or lists changed: zones that an origin lost go first, and then the gained come. */
+  void reassign(Replicas replicas, Serving serving) {
+    findCeded();
+    for (Name apex : ceded) {
+      String holder = registry.tenures.deeds().holder(apex);
+      if (holder != null && registry.topology().isIsland(holder)) {
+        registry.follow(holder);
       }
     }
-  }
-
-  private boolean isDisowned(Zones zones, Zone zone) {
-    Claim claim = zones.claim(zone.apex());
-    // There are no claims only while the island is being founded.
-    return claim == null
-        ? !registry.settings.claims.isEmpty()
-        : !claim.island().equals(zone.info().origin());
-  }
-
-  /** After suffixes changed hands: zones that an origin lost go first, and then the gained come. */
-  void reassign(Replicas replicas, Serving serving) {
-    NavigableSet<Name> before = new TreeSet<>(ceded);
-    findCeded();
-    holdLapsed(before);
     for (boolean gaining : new boolean[] {false, true}) {
       for (Feed feed : registry.all()) {
         if (!feed.own
@@ -85,54 +76,14 @@ final class Moves {
           .forEach(
               subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
     }
-    ageCeded();
     listener.suffixesMoved();
-  }
-
-  /** A restored island hears again of moves that its backup lacks. */
-  private void holdLapsed(NavigableSet<Name> before) {
-    for (Name apex : ceded) {
-      long ordered = orderedAt(apex);
-      if (!before.contains(apex)
-          && ordered != 0
-          && ordered <= registry.settings.restoredAt
-          && RestoredSerials.of(context.replica(), apex).first() != null) {
-        context.suffixes().outdated(apex);
-      }
-    }
-  }
-
-  /** All age from the earliest loss that is not settled yet, so none looks younger than it is. */
-  private void ageCeded() {
-    if (aging == ceded.isEmpty()) {
-      aging = !aging;
-      context.editor().setConfirmedAt(ZoneInfo.CEDED_SOURCE, aging ? cededAt() : 0);
-    }
-  }
-
-  private long cededAt() {
-    long earliest = context.replica().time();
-    for (Name apex : ceded) {
-      long ordered = orderedAt(apex);
-      earliest = ordered == 0 ? earliest : Math.min(earliest, ordered);
-    }
-    return earliest;
-  }
-
-  /** The order that moved a zone changed our suffixes or its new owner's. 0 if it has no time. */
-  private long orderedAt(Name apex) {
-    String owner = registry.topology().owner(apex);
-    return Math.max(
-        context.directory().termsStatedAt(context.island()),
-        owner == null ? 0 : context.directory().termsStatedAt(owner));
   }
 
   /** A reply can bring a partial replica before any list has named it. */
   private void dropUnlisted(Replicas replicas) {
-    Zones zones = context.editor().snapshot();
-    for (Zone zone : zones.all()) {
+    for (Zone zone : context.editor().snapshot().all()) {
       Feed feed = registry.find(zone.info().origin());
-      if (feed != null && !feed.own && isDisowned(zones, zone)) {
+      if (feed != null && !feed.own && !registry.claims.speaksFor(feed, zone.apex())) {
         replicas.remove(feed, zone.apex());
       }
     }
@@ -146,10 +97,51 @@ final class Moves {
         && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
   }
 
+  /** Removes a ceded zone as soon as its new origin has it. Says whether the zone is such a one. */
+  boolean release(Name apex) {
+    if (ceded.contains(apex)) {
+      registry.tenures.state.released.add(apex);
+    }
+    return ceded.contains(apex);
+  }
+
   void replaced(Name apex) {
     if (ceded.contains(apex)) {
       vacated.add(apex);
     }
+  }
+
+  /** Removes the released zones that another island is now known to have. */
+  void removeReleased() {
+    SortedSet<Name> released = registry.tenures.state.released;
+    for (Name apex : List.copyOf(released)) {
+      Zone zone = context.zone(apex);
+      boolean outdated = context.suffixes().isOutdated(apex);
+      if (zone != null && outdated && isSuperseded(apex)) {
+        new OwnSerials(context.replica(), context.ledger()).end(zone);
+        released.remove(apex);
+      } else if (!outdated || isOurs(apex)) {
+        released.remove(apex);
+      }
+    }
+  }
+
+  /** If the suffix has come back with another version of the zone, that one has replaced ours. */
+  private boolean isSuperseded(Name apex) {
+    if (isOurs(apex)) {
+      return registry.tenures.awaited().containsKey(apex);
+    }
+    Feed feed = holdersFeed(apex);
+    Listing listing = feed == null ? null : feed.catalog.get(apex);
+    return feed != null
+        && listing != null
+        && !listing.hasMoved()
+        && registry.claims.speaksFor(feed, apex);
+  }
+
+  private @Nullable Feed holdersFeed(Name apex) {
+    String holder = registry.tenures.deeds().holder(apex);
+    return holder == null ? null : registry.feeds.get(holder);
   }
 
   /**
@@ -158,22 +150,20 @@ final class Moves {
   void finishEntry(Replicas replicas) {
     while (!vacated.isEmpty()) {
       Name apex = vacated.removeFirst();
-      String owner = registry.topology().owner(apex);
       // The new origin's replica may have come in the same entry as the removal.
       Zone zone = context.zone(apex);
       if (zone != null && zone.info().origin().equals(context.island())) {
         continue;
       }
       ceded.remove(apex);
-      Feed feed = owner == null ? null : registry.find(owner);
+      Feed feed = holdersFeed(apex);
       Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
       if (feed != null && listing != null) {
-        replicas.place(feed, listing);
+        replicas.place(registry.follow(feed.origin), listing);
         if (feed.wants(apex)) {
           feed.endSession();
         }
       }
     }
-    ageCeded();
   }
 }

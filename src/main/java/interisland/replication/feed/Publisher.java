@@ -2,6 +2,8 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Supplier;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.dns.Name;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Catalog;
@@ -27,27 +29,18 @@ final class Publisher {
   private final SortedSet<Name> replaced = new TreeSet<>();
 
   /**
-   * Hidden, closed and held zones that changed in it. No subscriber will ever release their
+   * Hidden and closed zones that changed in it. No subscriber will ever release their
    * history.
    */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;
 
-  /** The zones for which a {@linkplain Listing#mark mark} stands until they may be published. */
-  private final Predicate<Name> held;
-
-  /** The zones that leave a {@linkplain Listing#mark mark} when they go. */
-  private final Predicate<Name> marked;
+  private final Supplier<Tenures> tenures;
 
   Publisher(
-      Context context,
-      Heartbeats heartbeats,
-      Predicate<Name> hidden,
-      Predicate<Name> held,
-      Predicate<Name> marked) {
-    this.held = held;
-    this.marked = marked;
+      Context context, Heartbeats heartbeats, Predicate<Name> hidden, Supplier<Tenures> tenures) {
+    this.tenures = tenures;
     this.hidden = hidden;
     this.context = context;
     this.heartbeats = heartbeats;
@@ -61,8 +54,8 @@ final class Publisher {
 
   void replaced(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
-    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex, listing);
-    if (!staysMarked && (listing != null || ownZone(apex) != null || closes(apex))) {
+    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex);
+    if (!staysMarked && (listing != null || ownZone(apex) != null || needsMark(apex))) {
       replaced.add(apex);
     }
   }
@@ -71,14 +64,16 @@ final class Publisher {
   boolean isMislisted(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
     return listing == null
-        ? ownZone(apex) != null || closes(apex)
-        : listing.hasMoved() ? !needsMark(apex, listing) : ownZone(apex) == null;
+        ? ownZone(apex) != null || needsMark(apex)
+        : listing.hasMoved() ? !needsMark(apex) : ownZone(apex) == null;
   }
 
-  private boolean needsMark(Name apex, @Nullable Listing old) {
-    return ownZone(apex) != null
-        ? held.test(apex)
-        : closes(apex) || (old != null && marked.test(apex));
+  private boolean needsMark(Name apex) {
+    return ownZone(apex) == null
+        && (closes(apex)
+            || (tenures.get().awaited().containsKey(apex)
+                && !hidden.test(apex)
+                && !context.suffixes().isClosed(apex)));
   }
 
   /**
@@ -92,7 +87,7 @@ final class Publisher {
             || (suffixes.bars(apex)
                 && !suffixes.isClosed(apex.parent())
                 && !hidden.test(apex)
-                && context.island().equals(context.directory().federation().owner(apex))));
+                && context.island().equals(tenures.get().deeds().holder(apex))));
   }
 
   void changed(Feed own, Name apex) {
@@ -101,11 +96,17 @@ final class Publisher {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
     } else if (hidden.test(apex)
-        || context.suffixes().isClosed(apex)
-        || (listing != null && held.test(apex))) {
+        || context.suffixes().isClosed(apex)) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
+    }
+  }
+
+  /** Makes a heartbeat if the list no longer says which deeds the island holds. */
+  void listDeeds(Feed own) {
+    if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone).equals(own.state.deeds)) {
+      beat(own);
     }
   }
 
@@ -154,12 +155,11 @@ final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
-        Listing now = listing(++own.state.lastZoneId, zone);
-        listed.add(held.test(apex) ? now.mark(now.id(), epoch, context.replica().time()) : now);
-      } else if (needsMark(apex, old)) {
+        listed.add(listing(++own.state.lastZoneId, zone));
+      } else if (needsMark(apex)) {
         long id = ++own.state.lastZoneId;
         long now = context.replica().time();
-        listed.add(old == null ? Listing.markAt(id, apex, epoch, now) : old.mark(id, epoch, now));
+        listed.add(Listing.markAt(id, apex, epoch, now));
       }
     }
     own.state.nextZoneId = own.state.lastZoneId + 1;
@@ -170,7 +170,8 @@ final class Publisher {
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     long number = own.state.beat.number() + 1;
-    byte[] root = own.catalog.rootAfter(change);
+    var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
+    byte[] root = ListedDeeds.root(own.catalog.rootAfter(change), own.state.deeds);
     heartbeats.take(
         own,
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),

@@ -40,10 +40,6 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<ZonePattern> hidden = List.of();
 
-    /** The zones that came here hidden, and for which no pattern could be spared. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<Name> hiddenBeyond = new TreeSet<>();
-
     /** When each pattern that is no longer hidden was published, from format 4. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, Long> published = new TreeMap<>();
@@ -52,7 +48,7 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long suffixesFollowed;
 
-    List<Claim> claims = List.of();
+    Tenures.State tenures = new Tenures.State();
     long restoredAt;
 
     /** Whether the island was formed as a new one, and no other has shown that it ran before. */
@@ -71,25 +67,15 @@ final class Registry {
     @Nullable SortedSet<String> serialsHeard;
 
     List<Orphan> orphans = new ArrayList<>();
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    Successions.@Nullable State successions;
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    HiddenMoves.@Nullable State hiddenMoves;
-
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    List<Vetting.Doubt> doubts = new ArrayList<>();
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */
   record Orphan(String island, String origin, long session) {}
 
   final Settings settings;
+  final Tenures tenures;
+  final Claims claims;
   final Moves moves;
-  final Successions successions;
-  final HiddenMoves hiddenMoves;
-  final Vetting vetting;
 
   /**
    * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
@@ -132,10 +118,9 @@ final class Registry {
               return true;
             });
     states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
+    tenures = new Tenures(context, this, settings.tenures);
+    claims = new Claims(context, this, listener);
     moves = new Moves(context, this, listener);
-    successions = new Successions(context, this, listener);
-    hiddenMoves = new HiddenMoves(context, this);
-    vetting = new Vetting(context, this);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
@@ -182,8 +167,7 @@ final class Registry {
   }
 
   boolean isHidden(Name apex) {
-    return (!settings.hidden.isEmpty() && hidden.matches(apex))
-        || settings.hiddenBeyond.contains(apex);
+    return !settings.hidden.isEmpty() && hidden.matches(apex);
   }
 
   void hide(List<ZonePattern> patterns) {
@@ -215,6 +199,11 @@ final class Registry {
 
   @SuppressWarnings("ReferenceEquality") // as in topology()
   void reconcile(Replicas replicas) {
+    if (reconciled != topology().federation) {
+      claims.reviewSoon();
+    }
+    claims.review(replicas, serving);
+    moves.removeReleased();
     moves.finishEntry(replicas);
     inEntry.values().forEach(this::dropPlaceholders);
     FeedTopology now = topology();
@@ -243,7 +232,6 @@ final class Registry {
       }
     }
     unreconciled.clear();
-    updateClaims(replicas);
   }
 
   /** After a reload, and after each log entry that may have changed the plan. */
@@ -284,30 +272,6 @@ final class Registry {
     feed.state.keys = keys;
   }
 
-  void updateClaims(Replicas replicas) {
-    List<Claim> claims = new ArrayList<>();
-    topology()
-        .suffixes()
-        .forEach(
-            (suffix, island) ->
-                claims.add(
-                    new Claim(
-                        suffix, island, island.equals(context.island()) || isListed(island))));
-    if (!claims.equals(settings.claims)) {
-      List<Claim> before = settings.claims;
-      boolean moved = !owners(claims).equals(owners(before));
-      settings.claims = claims;
-      if (moved) {
-        successions.suffixesMoved(before);
-      }
-      successions.showClaims();
-      if (moved) {
-        moves.reassign(replicas, serving);
-        hiddenMoves.suffixesMoved(before);
-      }
-    }
-  }
-
   private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
     List<ZonePattern> patterns = new ArrayList<>(ours);
     patterns.addAll(feed.state.inherited);
@@ -331,15 +295,6 @@ final class Registry {
       feed.endSession();
       replicas.placeAll(feed);
     }
-  }
-
-  private boolean isListed(String origin) {
-    Feed feed = feeds.get(origin);
-    return feed != null && feed.listed();
-  }
-
-  private static List<Claim> owners(List<Claim> claims) {
-    return claims.stream().map(claim -> new Claim(claim.suffix(), claim.island(), false)).toList();
   }
 
   void flush() {

@@ -26,13 +26,13 @@ import java.util.function.Supplier;
 final class Replicas {
   private final Context context;
   private final Floors floors;
-  private final Supplier<FeedTopology> topology;
+  private final Supplier<Claims> claims;
   private final FeedListener listener;
 
-  Replicas(Context context, Supplier<FeedTopology> topology, FeedListener listener) {
+  Replicas(Context context, Supplier<Claims> claims, FeedListener listener) {
     this.context = context;
     floors = new Floors(context.store());
-    this.topology = topology;
+    this.claims = claims;
     this.listener = listener;
   }
 
@@ -115,7 +115,7 @@ final class Replicas {
 
   /** Whether an origin may have a zone at this apex. */
   boolean isEntitled(Feed feed, Name apex) {
-    return feed.origin.equals(topology.get().owner(apex)) && !apex.equals(Overrides.APEX);
+    return claims.get().speaksFor(feed, apex) && !apex.equals(Overrides.APEX);
   }
 
   void place(Feed feed, Listing listing) {
@@ -402,7 +402,7 @@ final class Replicas {
       if (awaited.size() < holding.awaited().size()) {
         feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
       }
-      withheld = (withheld && isUnconfirmed(feed, listing)) || sequence < holding.floor();
+      withheld = (withheld && feed.state.unconfirmed) || sequence < holding.floor();
     }
     ZoneInfo info =
         new ZoneInfo(
@@ -417,13 +417,6 @@ final class Replicas {
         listener.zoneChanged(listing.apex());
       }
     }
-  }
-
-  /** Whether this island was restored, and no heartbeat since then speaks for the zone. */
-  private boolean isUnconfirmed(Feed feed, Listing listing) {
-    return feed.state.unconfirmed
-        || (feed.state.restoredAt != 0
-            && new CededListings(context.store(), feed.origin).has(listing.id()));
   }
 
   /** When a listing's sequence was the newest, by our own clock. */

@@ -169,9 +169,6 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
-      case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
-      case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained);
-      case Control.Ceded ceded -> hiding.ceded(from, ceded);
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);

@@ -136,8 +136,7 @@ public final class Partials implements StateModule<PartialCommand> {
         new Answering(
             replica,
             transport,
-            subscriptions,
-            shown -> resolver.pass(shown.apex(), shown.serial()));
+            subscriptions);
     marking =
         new LeaderTask(
             replica,
@@ -221,7 +220,7 @@ public final class Partials implements StateModule<PartialCommand> {
       return null;
     }
     if (Misses.isAwaited(zones, anchor)) {
-      lists.followFor(anchor);
+      lists.follow(island);
       return new Fetch(island);
     }
     boolean own = island.equals(replica.island());

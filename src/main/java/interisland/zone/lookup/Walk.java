@@ -105,10 +105,6 @@ final class Walk {
         ended = read(zone, link, type, everySet);
         if (ended == Status.REFERRAL && acrossZones) {
           ended = resolveBelowCut(zones, zone, link, type, everySet);
-        } else if (ended == Status.NODATA
-            && zones.isAwaited(link.name, link.length, zone)
-            && find(zone, link) != Kind.DELEGATED) {
-          ended = Status.MISS;
         } else if (ended == Status.NXDOMAIN
             && overrides != null
             && overrideParents.include(overrides, link)) {

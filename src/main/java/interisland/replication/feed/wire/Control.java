@@ -29,10 +29,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
 
-  private static final int HIDDEN = 12;
   private static final int SHOWN = 13;
-  private static final int GAINED = 14;
-  private static final int CEDED = 15;
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
   private static final int COMPARE = 18;
@@ -92,34 +89,11 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   /** From the upstream: the restore that began this epoch had these heads in its history. */
   public record CarriedHeads(long epoch, List<Position> heads) implements Body {}
 
-  /** From a zone's old origin to its new one, in no session: these zones were hidden. */
-  public record Hidden(List<ZonePattern> apexes) implements Body {}
-
-  /**
-   * To the old island of these suffixes, in no session: asks which zones it hid under them.
-   *
-   * @param since when the asker began to wait, by its own clock
-   */
-  public record Gained(List<ZonePattern> suffixes, long since) implements Body {}
-
-  /**
-   * From their old island, in no session: it has named every zone that it hid under them.
-   *
-   * @param suffixes none if it has just heard of a move, and is to be asked again
-   * @param unheard the other islands that had them, and whose word it lacks
-   * @param since that of the question, or the latest if it answers several
-   */
-  public record Ceded(List<ZonePattern> suffixes, List<Former> unheard, long since)
-      implements Body {}
-
   /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
   public record Forgotten(List<ZonePattern> apexes) implements Body {}
 
   /** From the origin, in no session: it hides these of them. */
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
-
-  /** An island that once had a suffix. */
-  public record Former(Name suffix, String island) {}
 
   /**
    * To an origin that has begun this epoch, in no session: the serials that are held from before.
@@ -224,17 +198,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Unknown _ -> table.u8(UNKNOWN);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
-      case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
-      case Gained gained -> {
-        write(table.u8(GAINED), gained.suffixes());
-        table.varint(gained.since());
-      }
-      case Ceded ceded -> {
-        write(table.u8(CEDED), ceded.suffixes());
-        table.varint(ceded.unheard().size());
-        ceded.unheard().forEach(each -> table.sized(each.suffix().wire()).text(each.island()));
-        table.varint(ceded.since());
-      }
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
         shown
@@ -292,14 +255,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
-      case HIDDEN -> new Hidden(patterns(in));
-      case GAINED -> new Gained(patterns(in), in.varint());
-      case CEDED ->
-          new Ceded(
-              patterns(in),
-              Packing.list(
-                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())),
-              in.varint());
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, ToldSerial> serials = new TreeMap<>();

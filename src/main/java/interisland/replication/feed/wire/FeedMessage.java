@@ -52,7 +52,7 @@ public sealed interface FeedMessage {
    * @param nextZoneId see {@link Feed.State#nextZoneId}. It follows the rest of the table, where
    *     formats before 4 do not look
    * @param numberings they come next, unless no zone has come or gone
-   * @param ceded see {@link CededListings}. They end the table, if there are any
+   * @param deeds null if the subscriber has them, or the list has none
    */
   record Bulletin(
       SignedHeartbeat beat,
@@ -62,18 +62,20 @@ public sealed interface FeedMessage {
       long hideOrders,
       long nextZoneId,
       Numberings numberings,
-      List<Long> ceded)
+      @Nullable ListedDeeds deeds)
       implements FeedMessage {
     public Bulletin(
         SignedHeartbeat beat, boolean complete, List<Entry> entries, List<Long> delisted) {
-      this(beat, complete, entries, delisted, 0, 0, Numberings.NONE, List.of());
+      this(beat, complete, entries, delisted, 0, 0, Numberings.NONE, null);
     }
 
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
       out.varint(beat.epoch()).varint(beat.number()).varint(beat.time()).sized(beat.signature());
-      ByteWriter table = new ByteWriter().varint(entries.size());
+      ByteWriter table = new ByteWriter();
+      ListedDeeds.write(table, deeds);
+      table.varint(entries.size());
       Packing.Gaps ids = new Packing.Gaps();
       for (Entry entry : entries) {
         ids.write(table, entry.id());
@@ -88,12 +90,8 @@ public sealed interface FeedMessage {
       table.varint(hideOrders);
       if (nextZoneId != 0) {
         table.varint(nextZoneId);
-        if (!numberings.equals(Numberings.NONE) || !ceded.isEmpty()) {
+        if (!numberings.equals(Numberings.NONE)) {
           numberings.write(table);
-        }
-        if (!ceded.isEmpty()) {
-          table.varint(ceded.size());
-          ceded.forEach(id -> ids.write(table, id));
         }
       }
       Packing.write(out, table);
@@ -122,6 +120,7 @@ public sealed interface FeedMessage {
       boolean complete = in.u8() == 1;
       SignedHeartbeat beat = readBeat(in);
       ByteReader table = Packing.read(in);
+      ListedDeeds deeds = ListedDeeds.read(table);
       Packing.Gaps ids = new Packing.Gaps();
       List<Entry> entries =
           Packing.list(
@@ -143,9 +142,7 @@ public sealed interface FeedMessage {
           table.varint(),
           table.remaining() > 0 ? table.varint() : 0,
           table.remaining() > 0 ? Numberings.read(table) : Numberings.NONE,
-          table.remaining() > 0
-              ? Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table))
-              : List.of());
+          deeds);
     }
   }
 

@@ -24,7 +24,6 @@ public enum FeedTable {
   CARRIED(15),
   LONG_LISTS(16),
   CARRIED_HEADS(17),
-  CEDED(18),
   NUMBERINGS(19);
 
   private final int code;

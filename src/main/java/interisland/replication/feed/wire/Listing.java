@@ -43,17 +43,9 @@ public record Listing(long id, Shape shape, long sequence, long confirmedAt) {
   }
 
   /**
-   * The mark that takes this listing's place once the zone has moved away and been removed. An
-   * island that still takes it for ours holds it empty, so its names miss. Its time is the
-   * removal's. A zone that {@link Vetting} holds back has one too.
+   * A mark, which stands for a closed suffix or an awaited zone. Other islands hold it empty, so its
+   * names miss.
    */
-  public Listing mark(long newId, long epoch, long now) {
-    Shape empty =
-        new Shape(apex(), epoch, Math.max(shape.staleAfterMs(), MARKS_LEAST_BOUND_MS), false);
-    return new Listing(newId, empty, MOVED, hasMoved() ? confirmedAt : now);
-  }
-
-  /** A mark for a closed suffix that had no listing. */
   public static Listing markAt(long id, Name apex, long epoch, long now) {
     return new Listing(id, new Shape(apex, epoch, MARKS_LEAST_BOUND_MS, false), MOVED, now);
   }

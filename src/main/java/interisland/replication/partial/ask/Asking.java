@@ -125,6 +125,7 @@ public final class Asking {
 
   public void suffixesMoved() {
     origins.values().forEach(leftovers::endLost);
+    leftovers.followHeirs();
   }
 
   public void zoneChanged(Name apex) {

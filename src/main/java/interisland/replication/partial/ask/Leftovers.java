@@ -42,7 +42,7 @@ record Leftovers(
     Zone zone = zones.get(apex);
     return claim != null
         && claim.island().equals(origin.island)
-        && (zone == null || zone.info().origin().equals(origin.island));
+        && (zone == null ? !claim.awaited() : zone.info().origin().equals(origin.island));
   }
 
   /** Ends what was under way from an origin for a zone. Tickets then ask for its names anew. */
@@ -68,6 +68,17 @@ record Leftovers(
     underWay(origin).stream()
         .filter(apex -> !speaksFor(origin, replica.zones().snapshot(), apex))
         .forEach(apex -> end(origin, apex));
+  }
+
+  /** Follows the new holders of zones that had held names, so that they are asked for those. */
+  void followHeirs() {
+    Zones zones = replica.zones().snapshot();
+    for (Name apex : apexes(Holdings.PREFIX)) {
+      Claim claim = zones.get(apex) == null ? zones.claim(apex) : null;
+      if (claim != null) {
+        lists.follow(claim.island());
+      }
+    }
   }
 
   /**

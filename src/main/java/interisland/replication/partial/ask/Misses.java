@@ -1,5 +1,6 @@
 package interisland.replication.partial.ask;
 
+import interisland.zone.lookup.MergedNames;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.ReplySection;
@@ -18,8 +19,11 @@ public final class Misses {
   /** The zone that a missing name must come into. */
   public static @Nullable Zone source(Zones zones, Name anchor) {
     Zone zone = zones.enclosing(anchor);
-    boolean shown = zone != null && !zone.info().withheld();
-    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
+    if (zone == null) {
+      return MergedNames.beyond(zones, anchor);
+    }
+    boolean shown = !zone.info().withheld();
+    Zone resolver = shown ? Delegations.resolving(zones, zone, anchor) : null;
     return resolver == null ? zone : resolver;
   }
 
@@ -68,7 +72,8 @@ public final class Misses {
 
   /** The name's zone is between two origins, so there is nobody to ask yet. */
   public static boolean isAwaited(Zones zones, Name anchor) {
-    return zones.isAwaited(anchor.wire(), anchor.length(), zones.enclosing(anchor));
+    Claim claim = zones.claim(anchor);
+    return claim != null && claim.awaited() && zones.enclosing(anchor) == null;
   }
 
   public static @Nullable String islandOf(Zones zones, Name anchor) {

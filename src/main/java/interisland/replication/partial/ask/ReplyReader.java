@@ -20,7 +20,6 @@ import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
 import interisland.replication.partial.wire.ReplySection.Seal;
-import interisland.replication.partial.wire.ShownSerial;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
@@ -290,13 +289,18 @@ final class ReplyReader {
     return claim != null && claim.island().equals(origin.island);
   }
 
-  /** Whether a name that was asked of this origin would now be asked of another island. */
+  /**
+   * Whether a name that was asked of this origin would now be asked of another island, or the
+   * origin may not have heard yet that it holds the name.
+   */
   private boolean hasMoved(Origin origin, Name name) {
     Zones zones = replica.zones().snapshot();
     Claim claim = zones.claim(name);
-    return claim != null
-        && !claim.island().equals(origin.island)
-        && !origin.island.equals(Misses.islandOf(zones, name));
+    return Misses.isAwaited(zones, name)
+        || lists.awaitsFirstList(name)
+        || (claim != null
+            && !claim.island().equals(origin.island)
+            && !origin.island.equals(Misses.islandOf(zones, name)));
   }
 
   /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
@@ -342,8 +346,7 @@ final class ReplyReader {
     }
     replica.store().delete(origin.lastSealKey(apex));
     // A replica without an SOA may have been whole until now, and its head says what it showed.
-    boolean outrun = askToPass(origin, zone, seal);
-    boolean behind = zone.soa() == null && (outrun || seal.isBehind(zone.head()));
+    boolean behind = zone.soa() == null && seal.isBehind(zone.head());
     if (draft == null) {
       forEachPart(origin, last, part -> holdInFormat1(origin, part));
     } else {
@@ -369,25 +372,6 @@ final class ReplyReader {
     if (seal.last()) {
       recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex)));
     }
-  }
-
-  /** Whether a resolver's zone has yet to pass what was shown of it from its last origin. */
-  private boolean askToPass(Origin origin, Zone zone, Seal seal) {
-    boolean unshown = zone.soa() == null || zone.info().barred();
-    LastShown last =
-        unshown && Delegations.isResolvers(seal.soa())
-            ? LastShown.read(replica.store(), zone.apex())
-            : null;
-    if (last == null
-        || last.origin().equals(origin.island)
-        || Serials.isNewer(Serials.of(seal.soa()), last.serial())) {
-      return false;
-    }
-    transport.send(
-        origin.island,
-        Transport.Channel.REQUEST,
-        new ShownSerial(zone.apex(), last.serial()).toBytes());
-    return true;
   }
 
   private void endRepairIfFresh(Origin origin, ReplySection section) {

@@ -7,7 +7,6 @@ import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Receipt;
-import interisland.replication.partial.wire.ShownSerial;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +19,12 @@ public final class Answering {
   private final StateContext replica;
   private final Transport transport;
   private final Subscriptions subscriptions;
-  private final Consumer<ShownSerial> passing;
   private final Map<String, List<LeaderTask>> chores = new HashMap<>();
 
   public Answering(
       StateContext replica,
       Transport transport,
-      Subscriptions subscriptions,
-      Consumer<ShownSerial> passing) {
-    this.passing = passing;
+      Subscriptions subscriptions) {
     this.replica = replica;
     this.transport = transport;
     this.subscriptions = subscriptions;
@@ -51,10 +47,6 @@ public final class Answering {
   public void read(String from, byte[] bytes) {
     if (new ByteReader(bytes).u8() == Receipt.TAG) {
       subscriptions.subscriber(from).written.received(Receipt.read(bytes));
-      return;
-    }
-    if (new ByteReader(bytes).u8() == ShownSerial.TAG) {
-      passing.accept(ShownSerial.read(bytes));
       return;
     }
     NameRequest.StreamMessage message = NameRequest.readMessage(bytes);

@@ -1,5 +1,7 @@
 package interisland.replication.partial.serve;
 
+import interisland.zone.Claim;
+import interisland.zone.lookup.MergedNames;
 import interisland.dns.Name;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -48,11 +50,21 @@ record Homes(String island, Zones zones, Subscriptions subscriptions) {
         : null;
   }
 
-  /** A hidden zone's names belong to the zone above it. */
+  /** A hidden zone's names belong to the zone above it, also while it is awaited. */
   private @Nullable Zone enclosing(Name name) {
+    if (subscriptions.lists.isElsewhere(name)) {
+      return null;
+    }
     Zone zone = zones.enclosing(name);
-    boolean hidden = zone != null && zone.info().origin().equals(island) && own(zone) == null;
-    return zone != null && hidden && !zone.apex().isRoot() ? enclosing(zone.apex().parent()) : zone;
+    Name hidden;
+    if (zone != null) {
+      hidden = zone.info().origin().equals(island) && own(zone) == null ? zone.apex() : null;
+    } else {
+      zone = MergedNames.beyond(zones, name);
+      Claim claim = zones.claim(name);
+      hidden = claim != null && claim.awaited() && claim.island().equals(island) ? claim.suffix() : null;
+    }
+    return hidden != null && !hidden.isRoot() ? enclosing(hidden.parent()) : zone;
   }
 
   @Nullable Zone own(@Nullable Zone zone) {

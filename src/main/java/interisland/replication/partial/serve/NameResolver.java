@@ -31,9 +31,6 @@ public interface NameResolver {
   /** Called in a command to move the serials of all its zones this far on. */
   default void leap(int leap) {}
 
-  /** Called in a command to move a zone past a serial that another origin gave its apex. */
-  default void pass(Name apex, int serial) {}
-
   /** Called in a command for a held name that no island has used for a long time. */
   default void unused(Name apex, Name name) {}
 }

@@ -232,7 +232,7 @@ public final class ReplyWriter {
       return;
     }
     List<Zone> homes = finder.of(name);
-    if (asked && homes.isEmpty() && subscriptions.lists.isMoving(name)) {
+    if (asked && homes.isEmpty() && subscriptions.lists.isElsewhere(name)) {
       // This ends the request and not the wait, so the island asks again of whoever it then should.
       moving.add(
           new ReplySection(
@@ -387,9 +387,6 @@ public final class ReplyWriter {
   }
 
   private boolean takesLateVerdicts(Zone zone) {
-    if (subscriptions.isCededBefore(subscriber, zone.apex())) {
-      return false;
-    }
     Served served = subscriber.zones().get(zone.apex());
     return served == null
         ? !subscriptions.hasUnmarked(zone.apex())
@@ -528,15 +525,12 @@ public final class ReplyWriter {
   }
 
   /**
-   * Null for a zone that is held back, has moved away, or awaits its first verdict from a resolver.
+   * Null for a zone that is held back, or awaits its first verdict from a resolver.
    */
   private ReplySection.@Nullable End ending(Name apex, Served served) {
     Zone zone = finder.own(zones.get(apex));
     if (zone == null) {
       return new ReplySection.Gone();
-    }
-    if (subscriptions.isCededBefore(subscriber, apex)) {
-      return null; // each heartbeat looks again, as the zone's bound has not been told
     }
     served.staleAfterMs = zone.info().staleAfterMs();
     served.confirmedAt = zone.info().credibleAt(replica.time());

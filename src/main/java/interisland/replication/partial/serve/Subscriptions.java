@@ -2,6 +2,9 @@ package interisland.replication.partial.serve;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.zone.Claim;
+import interisland.zone.lookup.MergedNames;
+import interisland.zone.lookup.LocalZones;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
@@ -216,13 +219,28 @@ public final class Subscriptions implements Ledger.Listener {
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
     if (isHeldBack(zone)
-        || (!zone.whole() && (lists.isClosed(name) || lists.isHidingInDoubt(zone.apex(), name)))) {
+        || (!zone.whole() && lists.isClosed(name))) {
       return null;
+    }
+    if (isBeyondSuffix(zone, name) && !MergedNames.has(zone, name)) {
+      return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
     }
     Zone nearest = zone.whole() ? null : replica.zones().snapshot().enclosing(name);
     return nearest != null && (isHidden(nearest) || isInAbsentHiddenZone(name, nearest))
         ? resolver.get().denial(zone.apex(), name)
         : zone.verdict(name);
+  }
+
+  /** Whether the zone is a catch-all above the name's suffix, and has or makes up records for it. */
+  private boolean isBeyondSuffix(Zone zone, Name name) {
+    Claim claim =
+        zone.whole() && LocalZones.CATCH_ALLS.contains(zone.apex())
+            ? replica.zones().snapshot().claim(name)
+            : null;
+    return claim != null
+        && claim.listed()
+        && claim.suffix().length() > zone.apex().length()
+        && requireNonNull(zone.verdict(name)).kind() == Verdict.Kind.EXISTS;
   }
 
   /** A hidden zone stays hidden once it is removed, and before it has come. */
@@ -235,18 +253,9 @@ public final class Subscriptions implements Ledger.Listener {
     return false;
   }
 
-  /** Whether requests for its names must wait, after a restore, a new founding or a move. */
+  /** Whether requests for its names must wait, after a restore or a new founding. */
   boolean isHeldBack(Zone zone) {
-    return SerialGuard.isHeldBack(replica.island(), zone) || lists.isHidingInDoubt(zone.apex());
-  }
-
-  /**
-   * Whether the zone has moved away, and the island has had no seal of it in its present life. That
-   * island may have shown the new origin's zone before a restore, so it gets none now (P2).
-   */
-  boolean isCededBefore(NameSubscriber subscriber, Name apex) {
-    Served served = subscriber.zones().get(apex);
-    return lists.isCeded(apex) && (served == null || !served.wasSealed());
+    return SerialGuard.isHeldBack(replica.island(), zone);
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */

@@ -77,8 +77,7 @@ final class SweepPace {
   }
 
   private boolean canSeal(NameSubscriber subscriber, Name apex) {
-    return Sweep.canSeal(subscriptions, replica.zones().snapshot().get(apex))
-        && !subscriptions.isCededBefore(subscriber, apex);
+    return Sweep.canSeal(subscriptions, replica.zones().snapshot().get(apex));
   }
 
   /** The zone that has been starved for longest, if any is. */

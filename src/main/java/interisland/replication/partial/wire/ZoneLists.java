@@ -41,16 +41,6 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether requests for an own zone must wait, as it is not known yet whether it is hidden. */
-  default boolean isHidingInDoubt(Name apex) {
-    return false;
-  }
-
-  /** Whether requests for a name in a resolver's zone must wait, for the same reason. */
-  default boolean isHidingInDoubt(Name apex, Name name) {
-    return false;
-  }
-
   /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
   default boolean isUnlistedAfter(String origin, Name apex, long time) {
     return false;
@@ -66,16 +56,13 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Starts to follow the lists that will tell of an awaited name's zone. Only in a command. */
-  default void followFor(Name name) {}
-
-  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
-  default boolean isMoving(Name name) {
+  /** Whether the name's suffix has changed hands or is about to, and is not this island's. */
+  default boolean isElsewhere(Name name) {
     return false;
   }
 
-  /** Whether an own zone is no longer under this island's suffixes. */
-  default boolean isCeded(Name apex) {
+  /** Whether a name's suffix has moved, and the island that now holds it has sent no list yet. */
+  default boolean awaitsFirstList(Name name) {
     return false;
   }
 
@@ -97,18 +84,13 @@ public interface ZoneLists {
       }
 
       @Override
-      public void followFor(Name name) {
-        feeds.followFor(name);
+      public boolean isElsewhere(Name name) {
+        return feeds.isElsewhere(name);
       }
 
       @Override
-      public boolean isMoving(Name name) {
-        return feeds.isMoving(name);
-      }
-
-      @Override
-      public boolean isCeded(Name apex) {
-        return feeds.isCeded(apex);
+      public boolean awaitsFirstList(Name name) {
+        return feeds.awaitsFirstList(name);
       }
 
       @Override
@@ -149,16 +131,6 @@ public interface ZoneLists {
       @Override
       public boolean isHiddenByName(Name apex) {
         return feeds.isHiddenByName(apex);
-      }
-
-      @Override
-      public boolean isHidingInDoubt(Name apex) {
-        return feeds.isHidingInDoubt(apex);
-      }
-
-      @Override
-      public boolean isHidingInDoubt(Name apex, Name name) {
-        return feeds.isHidingInDoubt(apex, name);
       }
 
       @Override

@@ -1,0 +1,112 @@
+package interisland.replication.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.origin.serial.Ceiling;
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.federation.Title;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.suffixes.OwnSuffixes;
+import interisland.replication.feed.wire.Context;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Signs over the suffixes that this island holds and an authority has offered to another. */
+record Giving(Context context, Registry registry) {
+  /**
+   * The next deed to sign, if any. Longer suffixes go first, so that the deed of a shorter one
+   * leaves them out. It changes nothing.
+   */
+  @Nullable Deed due() {
+    List<Title> offered = registry.topology().offered();
+    for (Title title : offered) {
+      Name suffix = title.suffix();
+      if (isReady(title)
+          && offered.stream().allMatch(other -> !isBelow(other.suffix(), suffix) || isReady(other))) {
+        return deed(title);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isBelow(Name name, Name suffix) {
+    return name.isWithin(suffix) && !name.equals(suffix);
+  }
+
+  /** An island that may have forgotten orders about these names has nothing sure to hand over. */
+  private boolean isReady(Title title) {
+    OwnSuffixes suffixes = context.suffixes();
+    String taker = requireNonNull(title.newestOffer()).taker();
+    return registry.topology().isIsland(taker)
+        && context.directory().keyring().knows(taker)
+        && !suffixes.awaitsResume(title.suffix())
+        && suffixes.awaiting().stream().noneMatch(goesWith(title.suffix()));
+  }
+
+  private Deed deed(Title title) {
+    Title.Offer offer = requireNonNull(title.newestOffer());
+    Deed held = requireNonNull(registry.topology().deeds().of(title.suffix()));
+    long since = offer.taker().equals(context.island()) ? held.since() : offer.generation();
+    return new Deed(title.suffix(), offer.generation(), since, offer.taker(), context.island());
+  }
+
+  /** Signs the deed that is {@link #due}, and says whether there was one. Only in a command. */
+  boolean sign(Hiding hiding) {
+    Deed deed = due();
+    if (deed != null) {
+      boolean stays = deed.holder().equals(context.island());
+      context.directory().convey(deed, stays ? new byte[0] : papers(deed.suffix(), hiding));
+    }
+    return deed != null;
+  }
+
+  private byte[] papers(Name suffix, Hiding hiding) {
+    Predicate<Name> goes = goesWith(suffix);
+    OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    SortedMap<Name, byte @Nullable []> digests = new TreeMap<>();
+    serials.removed().stream().filter(goes).forEach(apex -> digests.put(apex, null));
+    for (Zone zone : context.editor().snapshot().all()) {
+      if (zone.info().origin().equals(context.island())
+          && goes.test(zone.apex())
+          && !context.suffixes().isOutdated(zone.apex())) {
+        digests.put(zone.apex(), zone.whole() ? Papers.brief(zone.head().digest()) : Papers.ANY_DIGEST);
+      }
+    }
+    registry.tenures.awaited().forEach(
+        (apex, digest) -> {
+          if (goes.test(apex)) {
+            digests.put(apex, digest);
+          }
+        });
+    List<Papers.Apex> apexes = new ArrayList<>();
+    digests.forEach((apex, digest) -> apexes.add(new Papers.Apex(apex, digest, ceiling(serials, apex))));
+    byte[] papers =
+        new Papers(
+                context.suffixes().awaitsPublish(suffix) || context.suffixes().closed().stream().anyMatch(goes),
+                hiding.patternsWithin(suffix).stream().filter(each -> goes.test(each.base())).toList(),
+                apexes)
+            .toBytes();
+    return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  private @Nullable Ceiling ceiling(OwnSerials serials, Name apex) {
+    Zone zone = context.zone(apex);
+    boolean numbered = (zone != null && zone.soa() != null) || serials.lastSerial(apex).isPresent();
+    return numbered ? serials.handOver(apex) : null;
+  }
+
+  /** The names that a deed of this suffix would govern. */
+  private Predicate<Name> goesWith(Name suffix) {
+    Deeds deeds = registry.topology().deeds();
+    Deed held = deeds.of(suffix);
+    return name -> name.isWithin(suffix) && requireNonNull(deeds.of(name)).equals(held);
+  }
+}

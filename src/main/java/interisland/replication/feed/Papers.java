@@ -1,0 +1,57 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Directory;
+import interisland.origin.serial.Ceiling;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a deed tells its taker alone. All parties see the length, so it is padded.
+ *
+ * @param closed whether nothing under the suffix may leave until the taker's operator says so
+ * @param hidden the patterns that hide zones under the suffix
+ */
+record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
+  /** The digest of a zone whose records no file has to match, such as a resolver's. */
+  static final byte[] ANY_DIGEST = {};
+
+  private static final int DIGEST_BYTES = 16;
+  private static final int LEAST_BYTES = 1024;
+
+  /**
+   * A zone that goes with the suffix, or one that was removed there.
+   *
+   * @param digest the {@linkplain #brief start} of its last version's, or null if it was removed
+   * @param ceiling null if it has never had a serial
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Apex(Name name, byte @Nullable [] digest, @Nullable Ceiling ceiling) {}
+
+  /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
+  static Papers unknown(Name suffix) {
+    return new Papers(true, List.of(), List.of(new Apex(suffix, ANY_DIGEST, null)));
+  }
+
+  static byte[] brief(byte[] digest) {
+    return Arrays.copyOf(digest, Math.min(digest.length, DIGEST_BYTES));
+  }
+
+  /** Null if they are too long for a deed. */
+  byte @Nullable [] toBytes() {
+    byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
+    return plain.length > Directory.MAX_PAPERS_BYTES
+        ? null
+        : Arrays.copyOf(plain, Math.max(LEAST_BYTES, Integer.highestOneBit(plain.length - 1) << 1));
+  }
+
+  static Papers read(byte[] padded) {
+    return Cbor.decode(new ByteReader(padded).sized(), Papers.class);
+  }
+}

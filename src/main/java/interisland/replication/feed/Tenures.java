@@ -1,0 +1,160 @@
+package interisland.replication.feed;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.replication.feed.wire.Context;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deeds that this island's zones are in step with, and the zones that a deed has promised it.
+ * Such a zone is <em>awaited</em>: its names miss, here and at other islands, until an operator adds
+ * it or gives it up. The state loop owns it.
+ */
+final class Tenures {
+  /** All that is stored. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    /** Null until the founding. */
+    @Nullable List<Deed> deeds;
+
+    /** The start of each awaited zone's digest, or {@link Papers#ANY_DIGEST}. */
+    SortedMap<Name, byte[]> awaited = new TreeMap<>();
+
+    /** Other islands' names that have changed hands, and miss until a list has their deed. */
+    SortedSet<Name> unlisted = new TreeSet<>();
+
+    /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
+    SortedSet<Name> released = new TreeSet<>();
+
+    /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
+    long version;
+  }
+
+  final State state;
+  private final Context context;
+  private final Registry registry;
+  private Deeds deeds;
+
+  Tenures(Context context, Registry registry, State state) {
+    this.context = context;
+    this.registry = registry;
+    this.state = state;
+    deeds = new Deeds(Objects.requireNonNullElse(state.deeds, List.of()));
+  }
+
+  Deeds deeds() {
+    return deeds;
+  }
+
+  boolean isUnfounded() {
+    return state.deeds == null;
+  }
+
+  /** Takes the directory's deeds, and says whether they differ. */
+  @SuppressWarnings("ReferenceEquality") // comparing all deeds on every log entry would be slow
+  boolean adopt(Deeds latest) {
+    boolean differs = latest != deeds && !latest.all().equals(state.deeds);
+    deeds = latest;
+    if (differs) {
+      state.deeds = latest.all();
+      changed();
+      registry.claims.reassignSoon();
+    }
+    return differs;
+  }
+
+  /** Has the claims and the parked requests looked at again. */
+  void changed() {
+    state.version++;
+    registry.claims.reviewSoon();
+  }
+
+  SortedMap<Name, byte[]> awaited() {
+    return Collections.unmodifiableSortedMap(state.awaited);
+  }
+
+  void await(Name apex, byte[] digest) {
+    state.awaited.put(apex, digest);
+    changed();
+  }
+
+  /** Says whether the zone was awaited. */
+  boolean endWait(Name apex) {
+    boolean awaited = state.awaited.remove(apex) != null;
+    if (awaited) {
+      changed();
+    }
+    return awaited;
+  }
+
+  void awaitList(Name name) {
+    state.unlisted.add(name);
+  }
+
+  /** A zone has been added or replaced here, from a file, a primary or a resolver. */
+  void replaced(Name apex) {
+    if (state.awaited.containsKey(apex) && isCurrent(context.zone(apex))) {
+      endWait(apex);
+    }
+  }
+
+  private boolean isCurrent(@Nullable Zone zone) {
+    return zone != null
+        && zone.info().origin().equals(context.island())
+        && !context.suffixes().isOutdated(zone.apex());
+  }
+
+  /** Whether the name is in an awaited zone that other islands may know of. */
+  boolean isAwaited(Name name) {
+    if (state.awaited.isEmpty()) {
+      return false;
+    }
+    for (Name apex = name; ; apex = apex.parent()) {
+      boolean awaited = state.awaited.containsKey(apex);
+      if ((awaited || isCurrent(context.zone(apex))) && !registry.isHidden(apex)) {
+        return awaited;
+      }
+      if (deeds.at(apex) != null || apex.isRoot()) {
+        return false;
+      }
+    }
+  }
+
+  /**
+   * Whether the name's suffix has changed hands or is about to, and is not ours. An island that
+   * asks us for it then only knows less or more than we do, and must not be refused.
+   */
+  boolean isElsewhere(Name name) {
+    return !context.island().equals(deeds.holder(name))
+        && (registry.topology().hasTitleOver(name) || registry.moves.hasCededZoneOver(name));
+  }
+
+  /** Whether a file is the very version that a deed promised. Refuses another, unless forced. */
+  boolean isPromised(Name apex, byte[] digest, boolean force) {
+    byte[] promised = state.awaited.get(apex);
+    if (promised == null || promised.length == 0) {
+      return false;
+    }
+    boolean same = Arrays.equals(promised, Papers.brief(digest));
+    if (!same && !force) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this file is not the version of %s that its last island handed over, so it may lack updates."
+                  + " Run `interisland zone export %1$s` there and add that file, or use --force")
+              .formatted(apex));
+    }
+    return same;
+  }
+}

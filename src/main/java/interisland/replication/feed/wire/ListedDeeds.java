@@ -1,0 +1,105 @@
+package interisland.replication.feed.wire;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.codec.Sha256;
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.zone.Zone;
+import interisland.zone.lookup.MergedNames;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a signed zone list that says which names the list speaks for. A list and the
+ * directory travel apart, so either may be the older. A name is answered or denied only while both
+ * name the same holder, since the same generation.
+ *
+ * @param entries the deeds that the origin holds, and those of other islands directly below them
+ */
+public record ListedDeeds(SortedMap<Name, Entry> entries) {
+  private static final int MAX_ENTRIES = 1_000_000;
+
+  /** What the origin says of the names under a suffix. */
+  public enum Standing {
+    /** Another island holds them. */
+    AWAY,
+    HELD,
+    /** It holds them, and its root or {@code arpa} zone has some of them. */
+    MERGED
+  }
+
+  /** A deed's standing, and {@link Deed#since} if the origin holds it. */
+  public record Entry(Standing standing, long since) {}
+
+  /**
+   * An origin's part.
+   *
+   * @param published gives the origin's zone at an apex, if other islands may know of it
+   */
+  public static ListedDeeds of(
+      Deeds deeds, String origin, Function<Name, @Nullable Zone> published) {
+    SortedMap<Name, Entry> entries = new TreeMap<>();
+    for (Deed deed : deeds.all()) {
+      Deed above = deeds.above(deed.suffix());
+      if (deed.holder().equals(origin)) {
+        boolean merged = MergedNames.liesUnder(deed.suffix(), published);
+        entries.put(
+            deed.suffix(), new Entry(merged ? Standing.MERGED : Standing.HELD, deed.since()));
+      } else if (above != null && above.holder().equals(origin)) {
+        entries.put(deed.suffix(), new Entry(Standing.AWAY, 0));
+      }
+    }
+    return new ListedDeeds(entries);
+  }
+
+  /** Whether the list speaks for a name that the directory puts under this deed of its origin. */
+  public boolean speaksFor(Name name, Deed deed) {
+    Entry entry = Deeds.nearest(name, entries::get);
+    return entry != null && entry.standing != Standing.AWAY && entry.since == deed.since();
+  }
+
+  public boolean isMerged(Name suffix) {
+    Entry entry = entries.get(suffix);
+    return entry != null && entry.standing == Standing.MERGED;
+  }
+
+  /** The hash that a heartbeat signs: that of the zones, and of the deeds if the list has any. */
+  public static byte[] root(byte[] zonesRoot, @Nullable ListedDeeds deeds) {
+    if (deeds == null) {
+      return zonesRoot;
+    }
+    ByteWriter out = new ByteWriter().text("deeds").raw(zonesRoot);
+    write(out, deeds);
+    return Sha256.of(out.toBytes());
+  }
+
+  static void write(ByteWriter out, @Nullable ListedDeeds deeds) {
+    out.varint(deeds == null ? 0 : deeds.entries.size() + 1);
+    if (deeds != null) {
+      deeds.entries.forEach(
+          (suffix, entry) ->
+              out.sized(suffix.wire()).u8(entry.standing.ordinal()).varint(entry.since));
+    }
+  }
+
+  static @Nullable ListedDeeds read(ByteReader in) {
+    int count = in.count(MAX_ENTRIES + 1) - 1;
+    SortedMap<Name, Entry> entries = new TreeMap<>();
+    for (int i = 0; i < count; i++) {
+      entries.put(Name.fromWire(in.sized()), new Entry(standing(in.u8()), in.varint()));
+    }
+    return count < 0 ? null : new ListedDeeds(entries);
+  }
+
+  private static Standing standing(int code) {
+    if (code >= Standing.values().length) {
+      throw new MalformedException("a listed deed has an unknown standing");
+    }
+    return Standing.values()[code];
+  }
+}
