@@ -143,7 +143,6 @@ class EarlierLifeTest {
       order("earth", Resume.ALL);
     } else {
       restore(backUp());
-      order("mars", new FeedCommand.Adopt("earth"));
     }
     world.run(20_000);
     assertThat(serial("mars")).isEqualTo(rewound ? 1 : 1001);
@@ -278,7 +277,7 @@ class EarlierLifeTest {
     world.run(20_000);
 
     restoreClosed(backup);
-    assertThat(alarms("mars")).isEmpty();
+    assertThat(alarms("mars")).doesNotContain("new-epoch");
     order("earth", new FeedCommand.Hide(patterns));
     order("earth", Resume.ALL);
     world.run(40_000);

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.external.xfr.MirroredTable;
+import interisland.origin.serial.SerialLimits;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Head;
@@ -142,6 +143,16 @@ final class OutsideZone {
   /** Moves to the island's present epoch, with a serial this far on. */
   void leap(int leap) {
     advance(Serials.with(requireNonNull(zone().soa()), serial() + leap), replica.epoch());
+  }
+
+  /** Refuses if the next serial would pass the ceiling. The leader then asks again later. */
+  void requireRoom() {
+    new SerialLimits(replica).of(apex, serial()).admit(serial(), serial() + 1);
+  }
+
+  /** It changes nothing, so a leader may ask it. */
+  boolean isAtCeiling() {
+    return !new SerialLimits(replica).allowsNext(apex, serial());
   }
 
   void erase() {

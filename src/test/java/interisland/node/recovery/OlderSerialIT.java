@@ -31,6 +31,7 @@ class OlderSerialIT {
       assertThat(Shell.interisland(restore, "--leap=2000000001").err()).contains("--leap must be");
       Shell.interisland(restore, "--leap=2000000000").ok();
       drill.lab().restart("earth-1");
+      drill.lab().resume("earth");
 
       assertThat(serial(drill, "earth-1", "earth."))
           .isEqualTo((before + 2_000_000_000) % (1L << 32));
@@ -49,7 +50,7 @@ class OlderSerialIT {
       long shown = drill.add("earth-1", "second.earth.");
       drill.await("tharsis-1", "second.earth.", "ok");
 
-      rebuildEarth(drill);
+      rebuildEarth(drill, "--new");
       drill.awaitAlarm("earth-1", "formed-again");
       assertThat(drill.outcome("earth-1", "earth.")).isEqualTo("pending");
       drill.lab().command("rewind", "*.", "--island=earth").ok();
@@ -112,6 +113,8 @@ class OlderSerialIT {
     Folders.delete(drill.data("earth-1"));
     Shell.interisland("form", drill.config("earth-1"), List.of(options)).ok();
     drill.lab().restart("earth-1");
+    drill.awaitAlarm("earth-1", "awaits-resume");
+    drill.lab().resume("earth");
     drill.awaitAlarm("tharsis-1", "new-epoch");
     drill.lab().command("adopt", "earth", "--accept-loss", "--island=tharsis").ok();
   }

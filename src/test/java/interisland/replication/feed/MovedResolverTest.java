@@ -9,6 +9,7 @@ import interisland.external.resolver.Outside;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
+import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
@@ -84,7 +85,7 @@ class MovedResolverTest {
   }
 
   @Test
-  void aRestoreHoldsItBackUntilNoEarlierFollowerIsAwaited() {
+  void aRestoreHoldsItBackUntilResume() {
     Name name = Name.of("db.lab.luna.");
     open("lab.luna.");
     earth.order(new FeedCommand.Subscribe(Archipelago.patterns("luna.")));
@@ -94,12 +95,13 @@ class MovedResolverTest {
     luna.replica.entry(
         () -> {
           luna.feeds.restoring();
+          luna.suffixes.pause();
           luna.feeds.restored();
         });
     luna.order(new OutsideCommand.Preload(List.of(name)));
     ask(name);
     assertThat(atMars(name)).isEqualTo(Status.MISS);
-    luna.order(new FeedCommand.Dismiss("earth"));
+    luna.order(Resume.ALL);
     sea.run(70_000);
     assertThat(atMars(name)).isEqualTo(Status.OK);
   }
