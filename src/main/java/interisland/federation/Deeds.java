@@ -16,7 +16,8 @@ public final class Deeds {
 
   /** Of two deeds for one suffix, the first counts. */
   public Deeds(Collection<Deed> deeds) {
-    bySuffix = deeds.stream().collect(Collectors.toMap(Deed::suffix, deed -> deed, (one, _) -> one));
+    bySuffix =
+        deeds.stream().collect(Collectors.toMap(Deed::suffix, deed -> deed, (one, _) -> one));
     all = List.copyOf(new TreeMap<>(bySuffix).values());
   }
 

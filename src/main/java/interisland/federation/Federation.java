@@ -1,13 +1,6 @@
 package interisland.federation;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -16,6 +9,13 @@ import interisland.zone.lookup.Overrides;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,8 @@ public record Federation(
     if (holder == null || !isIsland(holder)) {
       cause = " is under none of the suffixes of " + island;
     } else if (island.equals(wishes().holder(apex))) {
-      cause = " is still held by " + holder + ", which has yet to sign its suffix over to " + island;
+      cause =
+          " is still held by " + holder + ", which has yet to sign its suffix over to " + island;
     } else {
       cause = " is under a suffix of " + holder + ", not of " + island;
     }

@@ -29,7 +29,8 @@ public record Title(Name suffix, @Nullable Deed deed, List<Offer> offers) {
             .allMatch(each -> each != null && each.taker != null && isInRange(each.generation))
         && (deed == null
             || (suffix.equals(deed.suffix())
-                && deed.holder() != null && deed.giver() != null
+                && deed.holder() != null
+                && deed.giver() != null
                 && isInRange(deed.generation())
                 && isInRange(deed.since())
                 && deed.since() <= deed.generation()))

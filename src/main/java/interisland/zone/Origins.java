@@ -33,7 +33,7 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   ByteWriter write(ByteWriter out) {
     out.varint(claims.size());
     for (Claim claim : claims) {
-out.sized(claim.suffix().wire()).text(claim.island()).varint(claim.state().ordinal());
+      out.sized(claim.suffix().wire()).text(claim.island()).varint(claim.state().ordinal());
     }
     out.varint(confirmations.size());
     new TreeMap<>(confirmations).forEach((origin, time) -> out.text(origin).u64(time));

@@ -1,8 +1,8 @@
 package interisland.zone;
 
-import java.util.List;
 import interisland.dns.Name;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

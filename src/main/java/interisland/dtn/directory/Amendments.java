@@ -3,11 +3,11 @@ package interisland.dtn.directory;
 import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
-import interisland.federation.Title;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.PublicPartyKey;
 import java.util.ArrayList;
@@ -108,9 +108,9 @@ final class Amendments {
   }
 
   /**
-   * The federation, with each suffix left only to the party whose terms are newest. Two authorities, or
-   * one before and after a restore, can give it to two. All then agree, in whatever order they
-   * heard.
+   * The federation, with each suffix left only to the party whose terms are newest. Two
+   * authorities, or one before and after a restore, can give it to two. All then agree, in whatever
+   * order they heard.
    */
   static Federation settled(Federation stated) {
     Comparator<Party> byAge =
@@ -121,19 +121,20 @@ final class Amendments {
     for (Party party : stated.parties()) {
       party.suffixes().forEach(suffix -> owners.merge(suffix, party, BinaryOperator.maxBy(byAge)));
     }
-    List<Party> parties = stated.parties().stream()
-        .map(
-            party ->
-                new Party(
-                    party.name(),
-                    party.number(),
-                    party.kind(),
-                    party.suffixes().stream()
-                        .filter(each -> party.equals(owners.get(each)))
-                        .toList(),
-                    party.keys(),
-                    party.authority()))
-        .toList();
+    List<Party> parties =
+        stated.parties().stream()
+            .map(
+                party ->
+                    new Party(
+                        party.name(),
+                        party.number(),
+                        party.kind(),
+                        party.suffixes().stream()
+                            .filter(each -> party.equals(owners.get(each)))
+                            .toList(),
+                        party.keys(),
+                        party.authority()))
+            .toList();
     return new Federation(parties, stated.contacts(), stated.versions(), stated.titles());
   }
 

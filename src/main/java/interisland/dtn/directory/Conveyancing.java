@@ -49,7 +49,8 @@ final class Conveyancing {
         String taker = Objects.requireNonNullElse(wanted.holder(suffix), Deed.NOBODY);
         if (own == null || !own.holder().equals(taker)) {
           transfers.add(
-              new Statement.Conveyed(new Deed(suffix, generation, generation, taker, Deed.NOBODY), new byte[0]));
+              new Statement.Conveyed(
+                  new Deed(suffix, generation, generation, taker, Deed.NOBODY), new byte[0]));
         }
       }
     }

@@ -62,7 +62,11 @@ final class DeedInbox {
   }
 
   private static byte[] key(Deed deed) {
-    return new ByteWriter().raw(PREFIX).sized(deed.suffix().wire()).u64(deed.generation()).toBytes();
+    return new ByteWriter()
+        .raw(PREFIX)
+        .sized(deed.suffix().wire())
+        .u64(deed.generation())
+        .toBytes();
   }
 
   private static byte[] context(Deed deed) {

@@ -2,8 +2,6 @@ package interisland.dtn.directory;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.federation.Deed;
-import java.util.Map;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
@@ -12,6 +10,7 @@ import interisland.cluster.state.StateModule;
 import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
+import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -21,6 +20,7 @@ import interisland.federation.trust.Keyring;
 import interisland.federation.trust.PartyKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

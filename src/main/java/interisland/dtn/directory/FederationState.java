@@ -2,17 +2,16 @@ package interisland.dtn.directory;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
-import interisland.federation.Deed;
-import interisland.federation.Title;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dtn.link.Topology;
+import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
 import interisland.federation.trust.Curves;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one party, island or relay, knows of its federation, and who may change it. Authorities
  * state parties, keys and plans. Any other party can only replace its own keys, one version at a
- * time, and sign over a suffix that it holds. The store's owner changes it, and any thread may read its {@link #topology}.
+ * time, and sign over a suffix that it holds. The store's owner changes it, and any thread may read
+ * its {@link #topology}.
  */
 final class FederationState {
   private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
@@ -205,8 +206,8 @@ final class FederationState {
   }
 
   /**
-   * Takes the entries, the deeds and the plan that are newer in an export, and then overrules. The statements
-   * that made them may be signed with a key that has since been retired.
+   * Takes the entries, the deeds and the plan that are newer in an export, and then overrules. The
+   * statements that made them may be signed with a key that has since been retired.
    */
   void catchUp(List<Statement.Body> bodies, Federation export) {
     Contents next = withTitles(contents(), export.titles());
@@ -263,7 +264,9 @@ final class FederationState {
         before.federation().withTitles(titles), before.privateKeys(), before.switchedAt());
   }
 
-  /** An operator's change that goes no further, and moves nothing. A later statement replaces it. */
+  /**
+   * An operator's change that goes no further, and moves nothing. A later statement replaces it.
+   */
   void overrule(List<Statement.Body> bodies, Federation source) {
     overrule(contents(), bodies, source);
   }
@@ -486,7 +489,8 @@ final class FederationState {
     return new Known(
         contents,
         new Topology(
-            new Federation(Amendments.settled(stated).parties(), contacts, stated.versions(), stated.titles()),
+            new Federation(
+                Amendments.settled(stated).parties(), contacts, stated.versions(), stated.titles()),
             routes,
             new Keyring(
                 self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids())));

@@ -1,12 +1,12 @@
 package interisland.dtn.directory;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.base.codec.Cbor;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Federation;
-import interisland.federation.Title;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import interisland.base.codec.Cbor;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.Keyring;
 import java.util.List;

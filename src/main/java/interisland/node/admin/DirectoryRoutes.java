@@ -1,6 +1,5 @@
 package interisland.node.admin;
 
-import interisland.federation.Title;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Timekeeper;
 import interisland.cluster.state.Views;
@@ -9,6 +8,7 @@ import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Plan;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;

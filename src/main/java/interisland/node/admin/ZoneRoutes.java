@@ -93,6 +93,7 @@ public final class ZoneRoutes implements RouteGroup {
         "stale_after_s",
         "keep_serial",
         "hide",
+        "force",
         "base",
         "format");
     router.post(
@@ -109,13 +110,14 @@ public final class ZoneRoutes implements RouteGroup {
   private void add(Call call) throws IOException {
     Name apex = Orders.zone(call);
     long bound = boundOrUsual(call);
-    boolean keepSerial = call.flag("keep_serial");
     boolean hide = call.flag("hide");
     requireRoom();
     ZoneText received = ZoneUpload.read(call, apex);
     Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
     Base base = base(call, received);
+    boolean handedOver = isHandedOver(zone, call.flag("force"));
+    boolean keepSerial = handedOver || call.flag("keep_serial");
     int first = keepSerial ? own : orders.read(() -> serials.numbering(apex)).firstSerial(own);
     if (first != own) {
       Admission.checkUnsigned(
@@ -141,6 +143,29 @@ public final class ZoneRoutes implements RouteGroup {
             zone.size(),
             "hidden",
             orders.read(() -> island.feeds().isHidden(apex))));
+  }
+
+  /**
+   * Whether the file is the version that a deed promised, and no later serial may have been shown.
+   * Refuses another version, unless it is forced.
+   */
+  private boolean isHandedOver(Zone file, boolean force) {
+    Name apex = file.apex();
+    boolean awaited =
+        orders.read(
+            () -> {
+              island.directory().federation().requireOrigin(apex, island.state());
+              return island.feeds().isAwaited(apex);
+            });
+    if (!awaited) {
+      return false;
+    }
+    byte[] digest = Ledger.Copy.of(file).digest();
+    int serial = Serials.of(requireNonNull(file.soa()));
+    return orders.read(
+        () ->
+            island.feeds().isPromised(apex, digest, force)
+                && serials.numbering(apex).firstSerial(serial) == serial + 1);
   }
 
   /** The call's word goes before that of the text's own comment. */
@@ -299,9 +324,23 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void remove(Call call) throws IOException {
     Name apex = Orders.zone(call);
-
-    int serial = orders.give(new OwnZoneCommand.Remove(apex));
-    call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
+    Zone zone = orders.read(() -> island.state().zones().snapshot().get(apex));
+    if (zone == null
+        && orders.read(() -> island.feeds().isAwaited(apex))
+        && orders.give(new FeedCommand.GiveUp(apex))) {
+      call.json(200, Map.of("zone", apex, "given_up", true));
+    } else if (zone != null
+        && zone.info().barred()
+        && SerialGuard.isNumberedBy(island.state().island(), zone)
+        && !call.flag("force")
+        && orders.give(new FeedCommand.Release(apex))) {
+      long serial = Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa())));
+      boolean kept = orders.read(() -> island.suffixes().isOutdated(apex));
+      call.json(200, Map.of("zone", apex, "serial", serial, "kept", kept));
+    } else {
+      int serial = orders.give(new OwnZoneCommand.Remove(apex));
+      call.json(200, Map.of("zone", apex, "serial", Integer.toUnsignedLong(serial)));
+    }
   }
 
   private void export(Call call) throws IOException {
@@ -337,7 +376,10 @@ public final class ZoneRoutes implements RouteGroup {
     return zone;
   }
 
-  /** An own zone that a restore holds back may be needed by its signer, or by its new origin. */
+  /**
+   * An own zone that a restore or a move holds back may be needed by its signer, or by its new
+   * origin.
+   */
   private boolean isWantedThoughWithheld(Zone zone) {
     return isOwn(zone)
         && (zone.info().barred()

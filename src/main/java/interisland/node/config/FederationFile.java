@@ -1,9 +1,9 @@
 package interisland.node.config;
 
-import interisland.federation.Title;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.PublicPartyKey;
 import java.nio.file.Path;

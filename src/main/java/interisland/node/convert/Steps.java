@@ -11,6 +11,7 @@ final class Steps {
           new SerialsStep(), //
           new ReceiptsStep(), //
           new HidingStep(), //
+          new DeedsStep(), //
           new RelayStep());
 
   private Steps() {}

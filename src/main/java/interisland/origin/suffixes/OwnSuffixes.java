@@ -1,8 +1,5 @@
 package interisland.origin.suffixes;
 
-import interisland.federation.Deed;
-import interisland.federation.Deeds;
-import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
@@ -11,11 +8,13 @@ import interisland.base.store.Page;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
 import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -130,7 +129,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
         Refusal.Reason.CONFLICT,
         "the zone "
             + apex
-            + " is held back, as this island was restored; see `interisland status` and `interisland resume`");
+            + " is held back, as this island was restored or the zone has been elsewhere; see `interisland status`");
   }
 
   /** Whether the island was ever restored, salvaged or rebuilt. */
@@ -154,8 +153,10 @@ public final class OwnSuffixes implements StateModule<Resume> {
   /** The suffixes that this island holds, in order. */
   public List<Name> all() {
     Stream<Name> held =
-        deeds().all().stream().filter(deed -> deed.holder().equals(replica.island())).map(Deed::suffix);
-    return Stream.concat(held, state.closed.turnedOn().stream().filter(this::isOurs))
+        deeds().all().stream()
+            .filter(deed -> deed.holder().equals(replica.island()))
+            .map(Deed::suffix);
+    return Stream.concat(held, state.closed.on().stream().filter(this::isOurs))
         .distinct()
         .sorted()
         .toList();

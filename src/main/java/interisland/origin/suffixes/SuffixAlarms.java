@@ -3,7 +3,6 @@ package interisland.origin.suffixes;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.function.Supplier;
 
 /** Tells the operator which order each suffix or zone of {@link OwnSuffixes} waits for. */
@@ -11,10 +10,7 @@ final class SuffixAlarms {
   private SuffixAlarms() {}
 
   static void show(
-      StateContext replica,
-      boolean resumeDue,
-      List<Name> awaiting,
-      List<Name> closed) {
+      StateContext replica, boolean resumeDue, List<Name> awaiting, List<Name> closed) {
     show(
         replica,
         "awaits-resume",

@@ -2,13 +2,13 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.replication.feed.wire.ListedDeeds;
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.Preparation;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -201,7 +200,9 @@ final class BulletinReceiver {
   private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] zonesRoot) {
     Feed.State state = feed.state;
     ListedDeeds deeds =
-        list.bulletin.complete() || list.bulletin.deeds() != null ? list.bulletin.deeds() : state.deeds;
+        list.bulletin.complete() || list.bulletin.deeds() != null
+            ? list.bulletin.deeds()
+            : state.deeds;
     byte[] root = ListedDeeds.root(zonesRoot, deeds);
     SignedHeartbeat told = list.bulletin.beat();
     boolean sameEpoch = told.epoch() == feed.epoch();

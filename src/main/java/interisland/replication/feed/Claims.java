@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import java.util.Set;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
@@ -12,9 +11,9 @@ import interisland.zone.lookup.LocalZones;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -82,7 +81,9 @@ final class Claims {
     }
     Zones after = context.editor().snapshot();
     if (reassignmentDue
-        || changed.stream().anyMatch(name -> isAwaitedFromAnother(before, name) != isAwaitedFromAnother(after, name))) {
+        || changed.stream()
+            .anyMatch(
+                name -> isAwaitedFromAnother(before, name) != isAwaitedFromAnother(after, name))) {
       reassignmentDue = false;
       registry.moves.reassign(replicas, serving);
     }

@@ -1,12 +1,12 @@
 package interisland.replication.feed;
 
-import interisland.replication.feed.wire.ListedDeeds;
 import interisland.dns.ZonePattern;
 import interisland.federation.Party;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;

@@ -1,11 +1,11 @@
 package interisland.replication.feed;
 
-import interisland.federation.Deeds;
-import interisland.federation.Title;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Deeds;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Departures;
 import interisland.federation.plan.Routes;

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.federation.Deed;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -12,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
+import interisland.federation.Deed;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
@@ -69,19 +69,15 @@ public final class Feeds implements StateModule<FeedCommand> {
     replicas = new Replicas(context, () -> registry().claims, new Broadcast());
     heartbeats =
         new Heartbeats(context, serving, replicas, () -> registry().topology(), new Broadcast());
-    publisher =
-        new Publisher(
-            context,
-            heartbeats,
-            this::isHidden,
-            () -> registry().tenures);
+    publisher = new Publisher(context, heartbeats, this::isHidden, () -> registry().tenures);
     hiding =
         new Hiding(
             context,
             this::registry,
             publisher,
             apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
-    BulletinReceiver bulletins = new BulletinReceiver(context, heartbeats, () -> registry().claims.reviewSoon());
+    BulletinReceiver bulletins =
+        new BulletinReceiver(context, heartbeats, () -> registry().claims.reviewSoon());
     receiver = new FeedReceiver(context, replicas, bulletins);
     inbox = new Inbox(context, receiver, bulletins);
     Handover handover = new Handover(context, () -> registry().topology());
@@ -304,7 +300,8 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Whether nothing at this name may leave the island for now. */
   public boolean isClosed(Name name) {
     Tenures tenures = registry().tenures;
-    return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name)) || tenures.isAwaited(name);
+    return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
+        || tenures.isAwaited(name);
   }
 
   /** Changes whenever {@link #isClosed} may have, for any name. */
@@ -314,8 +311,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Whether a hidden pattern is this very name, which is then taken for the apex of a zone. */
   public boolean isHiddenByName(Name apex) {
-    return !apex.isWildcard()
-        && registry().settings.hidden.contains(new ZonePattern(apex));
+    return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
   }
 
   /** Whether an operator is known to have published this pattern, after it was last hidden. */

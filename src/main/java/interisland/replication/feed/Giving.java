@@ -2,17 +2,16 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.origin.serial.Ceiling;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Title;
+import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Zone;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +29,8 @@ record Giving(Context context, Registry registry) {
     for (Title title : offered) {
       Name suffix = title.suffix();
       if (isReady(title)
-          && offered.stream().allMatch(other -> !isBelow(other.suffix(), suffix) || isReady(other))) {
+          && offered.stream()
+              .allMatch(other -> !isBelow(other.suffix(), suffix) || isReady(other))) {
         return deed(title);
       }
     }
@@ -77,21 +77,29 @@ record Giving(Context context, Registry registry) {
       if (zone.info().origin().equals(context.island())
           && goes.test(zone.apex())
           && !context.suffixes().isOutdated(zone.apex())) {
-        digests.put(zone.apex(), zone.whole() ? Papers.brief(zone.head().digest()) : Papers.ANY_DIGEST);
+        digests.put(
+            zone.apex(), zone.whole() ? Papers.brief(zone.head().digest()) : Papers.ANY_DIGEST);
       }
     }
-    registry.tenures.awaited().forEach(
-        (apex, digest) -> {
-          if (goes.test(apex)) {
-            digests.put(apex, digest);
-          }
-        });
+    registry
+        .tenures
+        .awaited()
+        .forEach(
+            (apex, digest) -> {
+              if (goes.test(apex)) {
+                digests.put(apex, digest);
+              }
+            });
     List<Papers.Apex> apexes = new ArrayList<>();
-    digests.forEach((apex, digest) -> apexes.add(new Papers.Apex(apex, digest, ceiling(serials, apex))));
+    digests.forEach(
+        (apex, digest) -> apexes.add(new Papers.Apex(apex, digest, ceiling(serials, apex))));
     byte[] papers =
         new Papers(
-                context.suffixes().awaitsPublish(suffix) || context.suffixes().closed().stream().anyMatch(goes),
-                hiding.patternsWithin(suffix).stream().filter(each -> goes.test(each.base())).toList(),
+                context.suffixes().awaitsPublish(suffix)
+                    || context.suffixes().closed().stream().anyMatch(goes),
+                hiding.patternsWithin(suffix).stream()
+                    .filter(each -> goes.test(each.base()))
+                    .toList(),
                 apexes)
             .toBytes();
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());

@@ -1,12 +1,10 @@
 package interisland.replication.feed;
 
-import java.util.function.Predicate;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
-import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,9 +14,15 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
+/**
+ * Follows up changes to what may leave the island: its hidden patterns, and its closed suffixes. It
+ * runs only while a command is applied.
+ */
+final class Hiding {
   private final Context context;
   private final Supplier<Registry> registry;
   private final Publisher publisher;
@@ -125,7 +129,9 @@ import java.util.stream.Stream;
   boolean inherit(List<ZonePattern> patterns, Predicate<ZonePattern> outdated) {
     List<ZonePattern> before = registry.get().settings.hidden;
     List<ZonePattern> after =
-        Stream.concat(before.stream().filter(outdated.negate()), patterns.stream()).distinct().toList();
+        Stream.concat(before.stream().filter(outdated.negate()), patterns.stream())
+            .distinct()
+            .toList();
     if (after.size() > Choice.MAX_PATTERNS) {
       return false;
     }

@@ -6,7 +6,6 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.health.Stalls;
 import interisland.dns.Name;
-import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -19,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -66,7 +64,8 @@ final class Inspector {
           .values()
           .forEach(subscriber -> subscribers.add(downstream(feed, subscriber)));
     }
-    return new FeedStatus(registry.settings.patterns, registry.settings.hidden, origins, subscribers);
+    return new FeedStatus(
+        registry.settings.patterns, registry.settings.hidden, origins, subscribers);
   }
 
   private static FeedStatus.Origin origin(Feed feed, FeedTopology topology) {
@@ -255,7 +254,8 @@ final class Inspector {
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
-    new MoveAlarms(context, registry).check((kind, subject, cause) -> now.put(new Key(kind, subject), cause));
+    new MoveAlarms(context, registry)
+        .check((kind, subject, cause) -> now.put(new Key(kind, subject), cause));
     Alarms alarms = context.replica().alarms();
     raised.keySet().stream()
         .filter(key -> !now.containsKey(key))

@@ -70,7 +70,7 @@ final class Leader {
       propose(new FeedCommand.Disown(), () -> {});
     }
     if (new Giving(context, registry.get()).due() != null) {
- propose(new FeedCommand.Convey(), () -> {});
+      propose(new FeedCommand.Convey(), () -> {});
     }
     crowding.count(registry.get().feeds.values());
     agenda.changed(context.island());

@@ -66,7 +66,8 @@ record MoveAlarms(Context context, Registry registry) {
       return;
     }
     for (Deed deed : topology.deeds().all()) {
-      String heir = topology.isIsland(deed.holder()) ? null : topology.wishes().holder(deed.suffix());
+      String heir =
+          topology.isIsland(deed.holder()) ? null : topology.wishes().holder(deed.suffix());
       if (heir != null) {
         alarms.raise(
             "suffix-vacant",

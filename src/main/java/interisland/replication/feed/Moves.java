@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import org.jspecify.annotations.Nullable;
 import interisland.dns.Name;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
@@ -11,11 +10,13 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the replicas in step when a suffix changes hands. A replica goes as soon as its origin's
- * list no longer speaks for it. An own zone is <em>ceded</em>: it may be the only copy, so it stays,
- * unserved, until an operator has removed it and the new origin lists it. The state loop owns it.
+ * list no longer speaks for it. An own zone is <em>ceded</em>: it may be the only copy, so it
+ * stays, unserved, until an operator has removed it and the new origin lists it. The state loop
+ * owns it.
  */
 final class Moves {
   /** Our own zones under another island's deed. This follows from the zones and the deeds. */
@@ -45,7 +46,8 @@ final class Moves {
   }
 
   boolean hasCededZoneOver(Name name) {
-    return !ceded.isEmpty() && Deeds.nearest(name, apex -> ceded.contains(apex) ? apex : null) != null;
+    return !ceded.isEmpty()
+        && Deeds.nearest(name, apex -> ceded.contains(apex) ? apex : null) != null;
   }
 
   /** After deeds or lists changed: zones that an origin lost go first, and then the gained come. */

@@ -2,12 +2,11 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Supplier;
-import interisland.replication.feed.wire.ListedDeeds;
 import interisland.dns.Name;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
@@ -28,10 +28,7 @@ final class Publisher {
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  /**
-   * Hidden and closed zones that changed in it. No subscriber will ever release their
-   * history.
-   */
+  /** Hidden and closed zones that changed in it. No subscriber will ever release their history. */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;
@@ -95,8 +92,7 @@ final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
-    } else if (hidden.test(apex)
-        || context.suffixes().isClosed(apex)) {
+    } else if (hidden.test(apex) || context.suffixes().isClosed(apex)) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
@@ -105,7 +101,8 @@ final class Publisher {
 
   /** Makes a heartbeat if the list no longer says which deeds the island holds. */
   void listDeeds(Feed own) {
-    if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone).equals(own.state.deeds)) {
+    if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
+        .equals(own.state.deeds)) {
       beat(own);
     }
   }

@@ -12,7 +12,6 @@ import interisland.federation.Party;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
-import interisland.zone.Claim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -128,7 +128,10 @@ record Taking(Context context, Registry registry, Hiding hiding) {
       return;
     }
     byte[] digest = apex.digest();
-    if (zone != null && own && zone.whole() && Arrays.equals(digest, Papers.brief(zone.head().digest()))) {
+    if (zone != null
+        && own
+        && zone.whole()
+        && Arrays.equals(digest, Papers.brief(zone.head().digest()))) {
       // The move was called off, and no island has changed the zone.
       context.suffixes().current(name);
       return;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The deeds that this island's zones are in step with, and the zones that a deed has promised it.
- * Such a zone is <em>awaited</em>: its names miss, here and at other islands, until an operator adds
- * it or gives it up. The state loop owns it.
+ * Such a zone is <em>awaited</em>: its names miss, here and at other islands, until an operator
+ * adds it or gives it up. The state loop owns it.
  */
 final class Tenures {
   /** All that is stored. */

@@ -133,11 +133,7 @@ public final class Partials implements StateModule<PartialCommand> {
     holdings = new Holdings(replica.store());
     subscriptions = new Subscriptions(replica, ledger, lists, () -> resolver);
     asking = new Asking(replica, transport, lists, holdings, new Broadcast());
-    answering =
-        new Answering(
-            replica,
-            transport,
-            subscriptions);
+    answering = new Answering(replica, transport, subscriptions);
     marking =
         new LeaderTask(
             replica,

@@ -2,6 +2,7 @@ package interisland.tools.cli;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.FederationFile;
@@ -17,6 +18,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code interisland party}. */
 @Command(
@@ -64,7 +67,35 @@ final class PartyCommands {
   static final class Show extends Order {
     @Override
     JsonNode send() throws IOException {
-      return get("federation").path("parties");
+      Federation federation = federation(this);
+      List<Deed> deeds = federation.deeds().all();
+      ArrayNode rows = Json.MAPPER.createArrayNode();
+      for (Party party : federation.parties()) {
+        ObjectNode row = Json.MAPPER.valueToTree(party);
+        ArrayNode holds = row.putArray("holds");
+        deeds.stream()
+            .filter(deed -> deed.holder().equals(party.name()))
+            .forEach(deed -> holds.add(deed.suffix().toString()));
+        rows.add(row);
+      }
+      return rows;
+    }
+
+    /** Its suffixes, with a note on each that is not both in its entry and held by it. */
+    private static String suffixes(JsonNode party) {
+      List<String> entered = party.path("suffixes").valueStream().map(JsonNode::asString).toList();
+      List<String> held = party.path("holds").valueStream().map(JsonNode::asString).toList();
+      Stream<String> kept =
+          held.stream()
+              .filter(each -> !entered.contains(each))
+              .map(each -> each + " (not in its entry)");
+      return list(
+          Json.MAPPER.valueToTree(
+              Stream.concat(
+                      entered.stream()
+                          .map(each -> held.contains(each) ? each : each + " (offered)"),
+                      kept)
+                  .toList()));
     }
 
     @Override
@@ -78,7 +109,7 @@ final class PartyCommands {
                   party.path("kind").asString().toLowerCase(Locale.ROOT)
                       + (party.path("authority").asBoolean() ? ", authority" : ""),
                   Integer.toString(party.path("keys").size()),
-                  list(party.path("suffixes"))),
+                  suffixes(party)),
           "PARTY",
           "NUMBER",
           "KIND",

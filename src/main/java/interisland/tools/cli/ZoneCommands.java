@@ -97,6 +97,11 @@ final class ZoneCommands {
         description = "Take the file's serial, even if clients may have seen a later one.")
     private boolean keepSerial;
 
+    @Option(
+        names = "--force",
+        description = "Add a zone that has moved here, though the file is not its last version.")
+    private boolean force;
+
     @Override
     JsonNode send() throws IOException {
       ZoneText text = readFile();
@@ -107,6 +112,8 @@ final class ZoneCommands {
           bound,
           "keep_serial",
           keepSerial,
+          "force",
+          force ? true : null,
           "hide",
           text.hidden() ? true : null,
           "base",
@@ -259,7 +266,7 @@ final class ZoneCommands {
 
     @Option(
         names = "--force",
-        description = "Remove a zone that has moved, though no export has its last updates.")
+        description = "Remove a zone that has moved away now, before its new island lists it.")
     private boolean force;
 
     @Override
@@ -269,6 +276,14 @@ final class ZoneCommands {
 
     @Override
     String describe(JsonNode result) {
+      if (result.path("given_up").asBoolean()) {
+        return "Gave up waiting for %s.".formatted(zone);
+      }
+      if (result.path("kept").asBoolean()) {
+        return ("%s goes as soon as its new island lists it, and can be exported until then."
+                + " A hidden zone is never listed: once that island has it, add --force.")
+            .formatted(zone);
+      }
       return "Removed %s, which was at serial %s.".formatted(zone, result.path("serial"));
     }
   }

@@ -43,8 +43,8 @@ public record Listing(long id, Shape shape, long sequence, long confirmedAt) {
   }
 
   /**
-   * A mark, which stands for a closed suffix or an awaited zone. Other islands hold it empty, so its
-   * names miss.
+   * A mark, which stands for a closed suffix or an awaited zone. Other islands hold it empty, so
+   * its names miss.
    */
   public static Listing markAt(long id, Name apex, long epoch, long now) {
     return new Listing(id, new Shape(apex, epoch, MARKS_LEAST_BOUND_MS, false), MOVED, now);

@@ -1,6 +1,5 @@
 package interisland.replication.partial.ask;
 
-import interisland.zone.lookup.MergedNames;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.ReplySection;
@@ -9,6 +8,7 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.MergedNames;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 

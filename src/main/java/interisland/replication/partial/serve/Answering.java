@@ -21,10 +21,7 @@ public final class Answering {
   private final Subscriptions subscriptions;
   private final Map<String, List<LeaderTask>> chores = new HashMap<>();
 
-  public Answering(
-      StateContext replica,
-      Transport transport,
-      Subscriptions subscriptions) {
+  public Answering(StateContext replica, Transport transport, Subscriptions subscriptions) {
     this.replica = replica;
     this.transport = transport;
     this.subscriptions = subscriptions;

@@ -1,12 +1,12 @@
 package interisland.replication.partial.serve;
 
-import interisland.zone.Claim;
-import interisland.zone.lookup.MergedNames;
 import interisland.dns.Name;
+import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.MergedNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,8 @@ record Homes(String island, Zones zones, Subscriptions subscriptions) {
     } else {
       zone = MergedNames.beyond(zones, name);
       Claim claim = zones.claim(name);
-      hidden = claim != null && claim.awaited() && claim.island().equals(island) ? claim.suffix() : null;
+      hidden =
+          claim != null && claim.awaited() && claim.island().equals(island) ? claim.suffix() : null;
     }
     return hidden != null && !hidden.isRoot() ? enclosing(hidden.parent()) : zone;
   }

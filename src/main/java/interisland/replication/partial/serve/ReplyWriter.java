@@ -524,9 +524,7 @@ public final class ReplyWriter {
     return sections;
   }
 
-  /**
-   * Null for a zone that is held back, or awaits its first verdict from a resolver.
-   */
+  /** Null for a zone that is held back, or awaits its first verdict from a resolver. */
   private ReplySection.@Nullable End ending(Name apex, Served served) {
     Zone zone = finder.own(zones.get(apex));
     if (zone == null) {

@@ -2,9 +2,6 @@ package interisland.replication.partial.serve;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.zone.Claim;
-import interisland.zone.lookup.MergedNames;
-import interisland.zone.lookup.LocalZones;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
@@ -18,10 +15,13 @@ import interisland.replication.partial.serve.Watches.State;
 import interisland.replication.partial.serve.Watches.Subscription;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ZoneLists;
+import interisland.zone.Claim;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.MergedNames;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -218,8 +218,7 @@ public final class Subscriptions implements Ledger.Listener {
    * hidden zones, so what it says of their names is never told.
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
-    if (isHeldBack(zone)
-        || (!zone.whole() && lists.isClosed(name))) {
+    if (isHeldBack(zone) || (!zone.whole() && lists.isClosed(name))) {
       return null;
     }
     if (isBeyondSuffix(zone, name) && !MergedNames.has(zone, name)) {
@@ -231,7 +230,9 @@ public final class Subscriptions implements Ledger.Listener {
         : zone.verdict(name);
   }
 
-  /** Whether the zone is a catch-all above the name's suffix, and has or makes up records for it. */
+  /**
+   * Whether the zone is a catch-all above the name's suffix, and has or makes up records for it.
+   */
   private boolean isBeyondSuffix(Zone zone, Name name) {
     Claim claim =
         zone.whole() && LocalZones.CATCH_ALLS.contains(zone.apex())
