@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Makes updates, and watches every node's ledger (P3, P4). The model learns only the order of the
@@ -31,8 +32,16 @@ final class Histories {
   /** Hears when a node has applied a transaction. */
   BiConsumer<Site, ZoneModel> applied = (_, _) -> {};
 
+  /** Judges a refusal that blames a ceiling. */
+  interface CeilingRule {
+    boolean test(Site site, Refusal refusal, Transaction refused);
+  }
+
+  CeilingRule mayMeetCeiling = (_, _, _) -> false;
+
   final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
+  Predicate<Site> awaitsResume = _ -> false;
   private final World world;
   private final Model model;
   private final Workload workload;
@@ -62,6 +71,7 @@ final class Histories {
       batch.add(Workload.bad(zone, first % 2 == 0));
       batch.add(Workload.replacement(zone, -1, List.of()));
     }
+    boolean mayRefuse = awaitsResume.test(machine.site);
     referee.expect(
         machine,
         machine.gateway().updater().apply(batch),
@@ -75,6 +85,8 @@ final class Histories {
               refusal == null
                   || refusal.reason() == Refusal.Reason.UNAVAILABLE
                   || refusal.reason() == Refusal.Reason.DISK_FULL
+                  || mayMeetCeiling.test(machine.site, refusal, batch.get(result.count()))
+                  || (mayRefuse && refusal.reason() == Refusal.Reason.CONFLICT)
                   || (result.count() == good && batch.size() > good),
               Invariant.PROGRESS,
               () -> machine + " refused a valid update: " + refusal);

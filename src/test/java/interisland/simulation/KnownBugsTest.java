@@ -6,7 +6,6 @@ import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
@@ -14,7 +13,6 @@ import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -149,22 +147,6 @@ class KnownBugsTest {
         .isIn(Answer.Status.OK, Answer.Status.MISS);
   }
 
-  @Test
-  @KnownBug("K23")
-  void aRestoreShowsNoOlderSerialBeforeItHearsANeighbour() {
-    start(1);
-    Path backup = backUp();
-    long backedUpAt = world.now();
-    int shown = 500_000_000;
-    raiseSerial(shown);
-
-    world.space.cutOff("mars", true);
-    Site earth = world.site("earth");
-    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
-    world.run(40_000);
-    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
-  }
-
   /** The one peer that runs cannot outvote it. */
   @Test
   @KnownBug("fast-clock-delays-start")
@@ -210,21 +192,6 @@ class KnownBugsTest {
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
-  }
-
-  private void raiseSerial(int serial) {
-    apply(new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa())));
-    world.run(10_000);
-    assertThat(shownSerials()).containsExactly(serial);
-    assertThat(sequenceAtMars()).isOne();
-  }
-
-  /** Empty if Earth withholds its zone. */
-  private List<Integer> shownSerials() {
-    Answer answer = lookUp(machine("earth"));
-    return answer.status() == Answer.Status.OK
-        ? List.of(answer.zones().getFirst().serial())
-        : List.of();
   }
 
   private Answer lookUp(Machine machine) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -30,6 +31,9 @@ final class TicketHolders {
           new Requester(InetAddress.ofLiteral("10.0.0.1"), null),
           new Requester(InetAddress.ofLiteral("10.0.0.2"), null),
           new Requester(InetAddress.ofLiteral("10.0.0.2"), "a secret"));
+
+  private static final Requester SHARED = REQUESTERS.getFirst();
+  private static final int SECOND_READERS_PAUSE = 3;
 
   private record Asked(Requester requester, Question question) {}
 
@@ -62,15 +66,22 @@ final class TicketHolders {
   /** Tickets that their holder has found in its inbox. */
   private final Set<String> delivered = new HashSet<>();
 
-  /** The numbers to which an inbox has skipped. It may do so once for each restore. */
-  private final Map<Requester, Set<Long>> skips = new HashMap<>();
+  /** Readers that have had no reply since a restore. Only they go back, and only once. */
+  private final Set<Requester> unaware = new HashSet<>();
+
+  /** It calls seldom. The first reader of its inbox must send back the epoch too. */
+  private final SecondReader second;
+
+  private OptionalLong sharedEpoch = OptionalLong.empty();
 
   private int restores;
+  private int inboxReads;
 
   TicketHolders(Site site, Answers answers, Referee referee) {
     this.site = site;
     this.answers = answers;
     this.referee = referee;
+    second = new SecondReader(SHARED, referee);
   }
 
   int count() {
@@ -84,13 +95,14 @@ final class TicketHolders {
 
   /**
    * A restore loses the tickets that its backup lacks, but must give no ID to another question.
-   * Readers know nothing of it, and go on from their last number.
+   * Readers know nothing of it, and call with their last number.
    */
   void restored(Set<String> inBackup) {
     ids.retainAll(inBackup);
     waiting.retainAll(inBackup);
     fulfilled.clear();
     Stream.of(latest, inboxes, places).forEach(Map::clear);
+    unaware.addAll(REQUESTERS);
     restores++;
   }
 
@@ -193,26 +205,39 @@ final class TicketHolders {
             ? Math.max(0, known - site.world.random.nextInt(3))
             : known;
     long waitMs = site.world.random.nextInt(4) == 0 ? 300 : 0;
+    boolean shared = requester.equals(SHARED);
+    var place = new TicketReader.Place(after, shared ? sharedEpoch : OptionalLong.empty());
     referee.expect(
         machine,
-        machine.gateway().counter().inbox(requester, after, waitMs),
+        machine.gateway().counter().inbox(requester, place, waitMs, () -> true),
         collected -> {
           long seq = after;
           for (TicketReader.Slip slip : collected.slips()) {
-            Set<Long> skipped = skips.computeIfAbsent(requester, _ -> new HashSet<>());
-            if (slip.seq() != seq + 1) {
-              skipped.add(slip.seq());
-            }
             require(
-                slip.seq() > seq && skipped.size() <= restores,
+                slip.seq() == seq + 1,
                 () -> "the inbox on " + machine + " has a gap before " + slip);
             seq = slip.seq();
             delivered.add(slip.id());
             take(machine, before, requester, slip, collected.zones());
           }
           require(seq >= known, () -> "the inbox on " + machine + " has shrunk below " + known);
+          if (shared && seq >= readTo.getOrDefault(requester, 0L)) {
+            sharedEpoch = OptionalLong.of(collected.epoch());
+          }
           readTo.merge(requester, seq, Math::max);
+          unaware.remove(requester);
+        },
+        refusal -> {
+          if (refusal.reason() == Refusal.Reason.CONFLICT && unaware.remove(requester)) {
+            readTo.put(requester, requireNonNull(refusal.figures().get("after")));
+            if (shared) {
+              sharedEpoch = OptionalLong.of(requireNonNull(refusal.figures().get("epoch")));
+            }
+          }
         });
+    if (shared && ++inboxReads % SECOND_READERS_PAUSE == 0) {
+      second.read(machine);
+    }
   }
 
   private void take(

@@ -30,10 +30,15 @@ public final class Misses {
   /**
    * What a verdict that has taken effect in this zone is to the name's tickets. It confirms nothing
    * while another zone denies the name here, since that zone has yet to hear of a new cut or of its
-   * own end.
+   * own end. Nor does an apex's own zone confirm that another origin has no cut for it.
    */
   static Arrival arrival(StateContext replica, Name apex, Name name) {
-    Zone shown = source(replica.zones().snapshot(), name);
+    Zones zones = replica.zones().snapshot();
+    Zone above = apex.equals(name) ? uncut(zones, name) : null;
+    if (above != null && !above.info().origin().equals(islandOf(zones, name))) {
+      return Arrival.OTHER;
+    }
+    Zone shown = source(zones, name);
     Verdict other = shown == null || shown.apex().equals(apex) ? null : shown.verdict(name);
     return other != null && other.kind() == Verdict.Kind.ABSENT ? Arrival.OTHER : Arrival.REPLY;
   }
@@ -55,9 +60,23 @@ public final class Misses {
 
   /** The name whose zone is missed: for the DS set of an apex, the zone above. */
   public static Name anchor(Zones zones, Name name, int type) {
-    return type == Type.DS && Delegations.missesParent(zones, name) && isSettled(zones, name)
+    return type == Type.DS
+            && (Delegations.missesParent(zones, name) || uncut(zones, name) != null)
+            && isSettled(zones, name)
         ? name.parent()
         : name;
+  }
+
+  /** The zone above, if the name is an apex for which that zone shows no cut. */
+  private static @Nullable Zone uncut(Zones zones, Name name) {
+    boolean apex = !name.isRoot() && zones.get(name) != null && !isAwaited(zones, name);
+    Zone parent = apex ? zones.enclosing(name.parent()) : null;
+    Verdict verdict = parent == null ? null : parent.verdict(name);
+    return verdict == null
+            || (verdict.kind() == Verdict.Kind.DELEGATED
+                && verdict.records().getFirst().owner().equals(name))
+        ? null
+        : parent;
   }
 
   /** A refusal ends all of a name's tickets, so no name is awaited from two zones at once. */
