@@ -1,8 +1,5 @@
 package interisland.dns;
 
-import tools.jackson.databind.KeyDeserializer;
-import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
@@ -17,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.TextParseException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteCapability;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
 /** An absolute domain name in lower-case, uncompressed wire form. It sorts in DNSSEC order. */

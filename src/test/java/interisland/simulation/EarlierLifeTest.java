@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryDisk;
@@ -619,7 +618,7 @@ class EarlierLifeTest {
     world.site("earth").machines().forEach(Machine::kill);
     world.start();
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
-    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
 
     if (undone) {
       giveMars(false);
@@ -631,7 +630,7 @@ class EarlierLifeTest {
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     world.run(20_000);
-    assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
+    assertThat(alarms("earth")).doesNotContain("zone-moved", "formed-again");
     if (undone) {
       add(SHOP, 5000);
       world.run(1000);
@@ -650,7 +649,7 @@ class EarlierLifeTest {
       restore(backUp());
     }
     assertThat(shownSerialsOfShop()).isEmpty();
-    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
     assertThat(setSerial(SHOP, 2)).hasMessageContaining("this island was restored");
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
@@ -679,7 +678,6 @@ class EarlierLifeTest {
   }
 
   @Test
-  @KnownBug("move-unheard-after-restore")
   void norIfItsSuffixReturnsBeforeThat() {
     Path backup = backUpAndShowShopAtMarsSerial();
     giveMars(false);
@@ -687,9 +685,8 @@ class EarlierLifeTest {
 
     restore(backup);
 
-    assertThat(shownSerialsOfShop())
-        .as("move-unheard-after-restore")
-        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+    assertThat(shownSerialsOfShop()).isEmpty();
+    assertThat(alarms("earth")).contains("zone-moved");
   }
 
   /** The backup is from before the zone moved to Mars. */
@@ -709,14 +706,14 @@ class EarlierLifeTest {
   }
 
   @Test
-  void oneThatMovesAwayAfterItIsServed() {
+  void soDoesOneThatMovesAwayAfterIt() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     restore(backUp());
     giveMars(false, SHOP);
     world.run(20_000);
     assertThat(alarms("earth")).contains("zone-moved");
-    assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
   }
 
   private Answer.Status statusOfShop() {

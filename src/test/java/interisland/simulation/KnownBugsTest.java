@@ -7,15 +7,11 @@ import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.dtn.directory.DirectoryCommand;
-import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
-import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
@@ -114,37 +110,6 @@ class KnownBugsTest {
     assertThat(status("luna", secret.adds().getFirst().owner()))
         .as("hide-unheard-after-restore")
         .isNotEqualTo(Answer.Status.OK);
-  }
-
-  /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
-  @Test
-  @KnownBug("removed-before-the-move")
-  void aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove() {
-    Name kept = Name.of("luna.");
-    var own = List.of(new OwnZone(zone(CHILD, 1), World.DAY));
-    world =
-        new World(
-                linked(island("earth", 1), island("mars", 1, "earth.", "*.earth."))
-                    .island(
-                        new Blueprint.Island("luna", 1, List.of(kept, CHILD), own, List.of(), true))
-                    .link("luna", "mars", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(10_000);
-    Name name = Name.of("www." + CHILD);
-    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
-
-    world.space.cutOff("earth", true);
-    Party old = world.federation().party("luna");
-    Party luna = new Party("luna", old.number(), old.kind(), List.of(kept), old.keys());
-    order(
-        "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(luna), List.of()), false, false));
-    order("luna", new OwnZoneCommand.Remove(CHILD));
-    world.run(10_000);
-    assertThat(status("mars", name))
-        .as("removed-before-the-move")
-        .isIn(Answer.Status.OK, Answer.Status.MISS);
   }
 
   /** The one peer that runs cannot outvote it. */

@@ -2,8 +2,8 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -17,6 +17,7 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -97,13 +98,18 @@ class MovingZoneTest {
   }
 
   @Test
-  void aZoneThatIsRemovedAndNeverAddedEndsAndItsTicketsAreAnswered() {
+  void aZoneThatIsNeverAddedIsAwaitedUntilItIsGivenUpAndItsTicketsAreThenAnswered() {
     world.run(5000);
     setSuffixes("luna", NET);
     watch(5000);
     order("luna", new OwnZoneCommand.Remove(DEPOT));
     ALL.forEach(island -> ask(island, WWW));
-    world.run(90_000);
+    world.skip(30 * World.DAY);
+    watch(90_000);
+    assertThat(world.site("earth").machines().getFirst().alarms().active().toString())
+        .contains("zone-awaited");
+    order("earth", new FeedCommand.GiveUp(DEPOT));
+    world.run(20_000);
 
     for (String island : ALL) {
       assertThat(lookUp(island, WWW).status()).as(island).isEqualTo(Status.NXDOMAIN);
@@ -112,26 +118,21 @@ class MovingZoneTest {
   }
 
   @Test
-  void aRecordInTheZoneAboveIsShownThoughTheOldOriginIsCutOff() {
+  void theOldOriginStaysTheOwnerEverywhereUntilItHasHeardAndSigned() {
+    world.run(5000);
+    ALL.forEach(island -> ask(island, WWW));
+    world.run(5000);
     world.space.cutOff("luna", true);
     setSuffixes("luna", NET);
-    world.run(2000);
-    List.of("earth", "vesta").forEach(island -> ask(island, WWW));
-    var record = RecordText.parse(WWW + " 60 IN A 10.0.0.2");
-    world.await(
-        gateway("earth")
-            .updater()
-            .apply(List.of(new Transaction(EARTH, List.of(), List.of(record)))));
-    world.run(2000);
+    world.run(90_000);
+    assertThat(ALL).allMatch(island -> lookUp(island, WWW).status() == Status.OK);
+    assertThatThrownBy(() -> add("earth")).hasMessageContaining("still held by luna");
 
-    for (String island : List.of("earth", "vesta")) {
-      assertThat(lookUp(island, WWW).records()).containsExactly(record);
-      assertThat(gateway(island).island().tickets().open()).isZero();
-      assertThat(lookUp(island, Name.of("other." + DEPOT)).status()).isEqualTo(Status.MISS);
-    }
-    world.run(400_000);
-    assertThat(world.site("earth").machines().getFirst().alarms().active().toString())
-        .contains("zone-awaited");
+    world.space.cutOff("luna", false);
+    watch(120_000);
+    add("earth");
+    order("luna", new FeedCommand.Release(DEPOT));
+    assertAnsweredEverywhere();
   }
 
   @Test
@@ -181,77 +182,46 @@ class MovingZoneTest {
   }
 
   @Test
-  void anIslandThatHearsOfTheMoveAfterAnUnmarkedRemovalDoesNotDenyTheZone() {
-    world.run(5000);
-    order("luna", new OwnZoneCommand.Remove(DEPOT));
-    world.run(5000);
-    setSuffixes("luna", NET);
-    world.run(2000);
-    watch(20_000);
-    add("earth");
-    assertAnsweredEverywhere();
-  }
-
-  @Test
-  void theOldOriginsCopyAgesUntilTheSuffixReturns() {
-    setSuffixes("luna", NET);
-    world.run(5000);
-    world.skip(2 * World.DAY);
-    world.run(2000);
-    assertThat(lookUp("luna", WWW).stale()).isTrue();
-    assertThat(lookUp("earth", EARTH).stale()).isFalse();
-
-    setSuffixes("luna", NET, DEPOT);
-    world.run(5000);
-    assertThat(lookUp("luna", WWW).zones().getFirst().ageMs()).isZero();
-  }
-
-  @Test
-  void theOldOriginsCopyIsAsOldAsTheMoveThoughItHearsLate() {
-    world.run(5000);
-    world.space.cutOff("luna", true);
-    setSuffixes("luna", NET);
-    world.run(5000);
-    world.skip(2 * World.DAY);
-    world.space.cutOff("luna", false);
-    world.run(120_000);
-    assertThat(lookUp("luna", WWW).zones().getFirst().ageMs())
-        .isBetween(2 * World.DAY, 2 * World.DAY + World.HOUR);
-  }
-
-  @Test
-  void aSuffixWithoutZonesIsNotAwaitedForAsLongAsItsOldIslandIsCutOff() {
+  void aSuffixWithoutZonesIsNotAwaited() {
     ask("earth", WWW);
     order("luna", new OwnZoneCommand.Remove(DEPOT));
-    world.run(20_000);
-    world.space.cutOff("luna", true);
     setSuffixes("luna", NET);
-    world.run(90_000);
+    world.run(5000);
     assertThat(lookUp("earth", WWW).status()).isEqualTo(Status.NXDOMAIN);
+    assertThat(lookUp("vesta", WWW).status()).isEqualTo(Status.NXDOMAIN);
   }
 
+  /** Until Luna is heard, the others know only its earlier list. They then take the deed's word. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aZoneThatItsOldOriginAddedInABlackoutIsNotRefused(boolean wasASuffix) {
-    Name apex = wasASuffix ? NET : Name.of("lab.luna.");
+  @ValueSource(strings = {"net.", "lab.luna.", "depot.earth."})
+  void aZoneThatItsOldOriginAddsAfterTheOfferGoesWithTheDeed(String text) {
+    Name apex = Name.of(text);
     Name name = Name.of("www." + apex);
-    addInABlackout(apex);
-    setSuffixes("luna", wasASuffix ? new Name[] {DEPOT} : new Name[] {DEPOT, NET});
-    setSuffixes("ceres", apex);
-    world.run(2000);
-    List<String> others = List.of("earth", "ceres", "vesta", "tharsis");
-    others.forEach(island -> ask(island, name));
-    for (boolean cut : List.of(true, false)) {
-      world.space.cutOff("luna", cut);
-      for (int turn = 0; turn < 1200; turn++, world.run(100)) {
-        assertThat(others).allMatch(island -> lookUp(island, name).status() == Status.MISS);
-      }
-      assertThat(others).allMatch(island -> gateway(island).island().tickets().open() == 1);
+    ask("earth", WWW);
+    order("luna", new OwnZoneCommand.Remove(DEPOT));
+    world.run(5000);
+    world.space.cutOff("luna", true);
+    setSuffixes(
+        "luna", Stream.of(DEPOT, NET).filter(each -> !each.equals(apex)).toArray(Name[]::new));
+    String taker = apex.equals(DEPOT) ? "earth" : "ceres";
+    if (!apex.equals(DEPOT)) {
+      setSuffixes(taker, apex);
     }
-
-    add("ceres", apex);
     world.run(20_000);
-    for (String island : others) {
+    add("luna", apex);
+    world.run(20_000);
+    assertThat(ALL).noneMatch(island -> lookUp(island, name).status() == Status.NXDOMAIN);
+
+    world.space.cutOff("luna", false);
+    world.run(120_000);
+    ALL.forEach(island -> ask(island, name));
+    for (int turn = 0; turn < 1200; turn++, world.run(100)) {
+      assertThat(ALL).allMatch(island -> lookUp(island, name).status() == Status.MISS);
+    }
+    add(taker, apex);
+    order("luna", new FeedCommand.Release(apex));
+    world.run(20_000);
+    for (String island : ALL) {
       assertThat(lookUp(island, name).status()).as(island).isEqualTo(Status.OK);
       assertThat(gateway(island).island().tickets().open()).as(island).isZero();
     }
@@ -259,7 +229,7 @@ class MovingZoneTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anUnheardZoneBelowTheRootIsAwaitedOnlyIfItsSuffixBarsTheRootZone(boolean staysASuffix) {
+  void theRootZoneDeniesNoZoneThatIsOnItsWay(boolean staysASuffix) {
     Name name = Name.of("www.net.");
     setSuffixes("earth", Name.ROOT);
     add("earth", Name.ROOT);
@@ -268,9 +238,13 @@ class MovingZoneTest {
     if (staysASuffix) {
       setSuffixes("earth", Name.ROOT, NET);
     }
-    world.run(90_000);
+    world.space.cutOff("luna", false);
+    world.run(120_000);
+    assertThat(lookUp("earth", name).status()).isEqualTo(Status.MISS);
+    order("earth", new FeedCommand.GiveUp(NET));
+    world.run(1000);
     assertThat(lookUp("earth", name).status())
-        .isEqualTo(staysASuffix ? Status.MISS : Status.NXDOMAIN);
+        .isEqualTo(staysASuffix ? Status.REFUSED : Status.NXDOMAIN);
   }
 
   @Test
@@ -287,20 +261,6 @@ class MovingZoneTest {
       assertThat(lookUp(island, name).status()).as(island).isEqualTo(Status.REFUSED);
       assertThat(gateway(island).island().tickets().open()).as(island).isZero();
     }
-  }
-
-  @Test
-  @KnownBug("unheard-zone-under-a-zone")
-  void aZoneThatItsOldOriginAddedInABlackoutIsNotDeniedByTheZoneAbove() {
-    ask("earth", WWW);
-    order("luna", new OwnZoneCommand.Remove(DEPOT));
-    world.run(15_000);
-    addInABlackout(DEPOT);
-    setSuffixes("luna", NET);
-    world.run(90_000);
-    assertThat(lookUp("earth", WWW).status())
-        .as("unheard-zone-under-a-zone")
-        .isEqualTo(Status.MISS);
   }
 
   /** Earth knows Luna's list from before the addition. */

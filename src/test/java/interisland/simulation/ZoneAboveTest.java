@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -149,13 +148,35 @@ class ZoneAboveTest {
   }
 
   @Test
-  @KnownBug("merged-into-a-catch-all")
   void aSuffixDoesNotHideThemAtAnIslandThatFetchesTheRootZonesNames() {
     startWithMergedRoot();
     var _ = fetch("mars", Name.of("absent."), Type.A);
-    assertThat(lookUp("mars", WWW, Type.A).status())
-        .as("merged-into-a-catch-all")
-        .isIn(Status.MISS, Status.OK);
+    assertThat(lookUp("mars", WWW, Type.A).status()).isEqualTo(Status.MISS);
+    assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
+    assertThat(lookUp("mars", WWW, Type.MX).status()).isEqualTo(Status.NODATA);
+  }
+
+  @Test
+  void thatIslandRefusesWhatTheRootZoneLacksOrHasOnlyByAWildcard() {
+    startWithMergedRoot();
+    update(List.of(RecordText.parse("*.earth. 60 IN A 10.0.0.9")));
+    for (Name name : List.of(EARTH, CHILD, Name.of("absent." + CHILD), Name.of("any.earth."))) {
+      assertThat(fetch("mars", name, Type.A).status()).as("%s", name).isEqualTo(Status.REFUSED);
+    }
+    assertThat(gateway("mars").island().tickets().open()).isZero();
+  }
+
+  @Test
+  void itFollowsAMergedNameAsItComesAndGoesAndAsksOnlyWhileThereAreAny() {
+    startWithMergedRoot();
+    assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
+    update(new Transaction(Name.ROOT, List.of(ADDRESS), List.of()));
+    world.run(130_000);
+    assertThat(List.of(WWW, Name.of("new.earth.")))
+        .allMatch(name -> lookUp("mars", name, Type.A).status() == Status.REFUSED);
+    update(new Transaction(Name.ROOT, List.of(), List.of(ADDRESS)));
+    world.run(130_000);
+    assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
   }
 
   private void startWithMergedRoot(String... wholeAtMars) {

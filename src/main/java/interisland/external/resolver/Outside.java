@@ -130,6 +130,34 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     }
   }
 
+  /**
+   * Fetches a name that is about to be overridden, if a resolver here answers for it. Afterwards
+   * its real records could not be told from an override that repeats them. The future ends once the
+   * name is held or has failed, or after a few seconds.
+   */
+  public CompletableFuture<?> fetchBeforeOverride(Name name) {
+    Zone source = Misses.source(replica.zones().snapshot(), name);
+    if (source == null || !zones.containsKey(source.apex())) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    return replica
+        .propose(new OutsideCommand.Preload(List.of(name)))
+        .thenRunAsync(
+            () -> awaitFirstLook(source.apex(), name, FIRST_LOOK_MS, done), replica.loop())
+        .thenCompose(_ -> done);
+  }
+
+  private void awaitFirstLook(Name apex, Name name, long leftMs, CompletableFuture<Boolean> done) {
+    OutsideZone zone = zones.get(apex);
+    Entry entry = zone == null || zone.zone().verdict(name) != null ? null : zone.entry(name);
+    if (entry != null && entry.isSound() && leftMs > 0) {
+      replica.loop().schedule(POLL_MS, () -> awaitFirstLook(apex, name, leftMs - POLL_MS, done));
+    } else {
+      done.complete(true);
+    }
+  }
+
   Collection<OutsideZone> zones() {
     return zones.values();
   }

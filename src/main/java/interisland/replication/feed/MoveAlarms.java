@@ -39,7 +39,7 @@ record MoveAlarms(Context context, Registry registry) {
     String step;
     if (holder.equals(context.island())) {
       step =
-          "Its suffix has come back, but another island has had it meanwhile. `zone export` this copy"
+          "Its suffix is here now, but this is not the version that came with it. `zone export` this copy"
               + " if you need it, `zone remove` it, and `zone add` the last island's export";
     } else if (registry.tenures.state.released.contains(apex)) {
       step =
@@ -54,7 +54,7 @@ record MoveAlarms(Context context, Registry registry) {
     alarms.raise(
         "zone-moved",
         holder,
-        "%d own zone(s), among them %s, have left with their suffix, and are only kept for export. %s"
+        "%d own zone(s), among them %s, are from before their suffix moved, and are only kept for export. %s"
             .formatted(outdated.size(), apex, step));
   }
 

@@ -8,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Zone;
@@ -85,18 +86,19 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     OwnSuffixes suffixes = context.suffixes();
     boolean gained = old == null || !deed.continues(old);
     if (papers != null) {
+      // An island that was formed from an export has had the deed without knowing what it promised.
+      boolean unchecked = !gained && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix);
       boolean open = inherit(suffix, papers, gained);
-      // Papers come after their deed if an export brought that. They then close nothing again.
-      if (gained || (open && !suffixes.wasRestored())) {
+      if (gained || unchecked) {
         suffixes.arrived(suffix, !open);
       }
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
-          .forEach(this::await);
+          .forEach(apex -> await(apex, unchecked));
     } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
       suffixes.arrived(suffix, true);
       if (old != null && !deed.giver().equals(Deed.NOBODY)) {
-        await(Papers.unknown(suffix).apexes().getFirst());
+        await(Papers.unknown(suffix).apexes().getFirst(), false);
       }
     }
   }
@@ -120,27 +122,39 @@ record Taking(Context context, Registry registry, Hiding hiding) {
             .noneMatch(other -> !other.equals(suffix) && pattern.matches(other));
   }
 
-  private void await(Papers.Apex apex) {
+  /**
+   * With {@code unchecked}, a zone that is here already stays current only if it is that version.
+   */
+  private void await(Papers.Apex apex, boolean unchecked) {
     Name name = apex.name();
     Zone zone = context.zone(name);
     boolean own = zone != null && zone.info().origin().equals(context.island());
-    if (own && !context.suffixes().isOutdated(name)) {
+    byte[] digest = apex.digest();
+    if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, digest))) {
       return;
     }
-    byte[] digest = apex.digest();
     if (zone != null
         && own
         && zone.whole()
         && Arrays.equals(digest, Papers.brief(zone.head().digest()))) {
-      // The move was called off, and no island has changed the zone.
+      // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
       return;
     }
+    context.suffixes().outdated(name);
     if (apex.ceiling() != null) {
       new OwnSerials(context.replica(), context.ledger()).takeOver(name, apex.ceiling());
     }
     if (digest != null) {
       registry.tenures.await(name, digest);
     }
+  }
+
+  /** A primary or a resolver speaks for its own zone. */
+  private boolean isCheckable(@Nullable Zone zone, byte @Nullable [] digest) {
+    return zone != null
+        && digest != null
+        && digest.length > 0
+        && SerialGuard.isNumberedBy(context.island(), zone);
   }
 }

@@ -58,6 +58,7 @@ final class Archipelago {
   final Scheduler scheduler = new Scheduler();
   final MemoryTransport.Network network = new MemoryTransport.Network();
   final SortedMap<String, Island> islands = new TreeMap<>();
+  final Couriers couriers = new Couriers(scheduler);
   long skippedMs;
   Federation federation;
 
@@ -104,6 +105,10 @@ final class Archipelago {
 
   /** The federation, with this suffix given to that party, or else to none. */
   Federation giving(String suffix, String taker) {
+    return new Federation(giving(federation, suffix, taker), federation.contacts());
+  }
+
+  static List<Party> giving(Federation federation, String suffix, String taker) {
     List<Party> parties = new ArrayList<>();
     for (Party old : federation.parties()) {
       List<Name> suffixes = new ArrayList<>(old.suffixes());
@@ -111,9 +116,10 @@ final class Archipelago {
       if (old.name().equals(taker)) {
         suffixes.add(Name.of(suffix));
       }
-      parties.add(new Party(old.name(), old.number(), old.kind(), suffixes, old.keys()));
+      parties.add(
+          new Party(old.name(), old.number(), old.kind(), suffixes, old.keys(), old.authority()));
     }
-    return new Federation(parties, federation.contacts());
+    return parties;
   }
 
   /** Takes an island that subscribes to nothing back to its founding, in the same epoch. */
@@ -121,6 +127,14 @@ final class Archipelago {
     LocalReplica old = islands.remove(name).replica;
     old.kill();
     return found(name);
+  }
+
+  /** The first island, which is the authority, offers a suffix to that party, or else to none. */
+  void offer(String suffix, String taker) {
+    Island authority = islands.get(federation.parties().getFirst().name());
+    List<Party> parties = giving(authority.directory.federation(), suffix, taker);
+    authority.order(
+        new DirectoryCommand.Introduce(new Federation(parties, List.of()), false, false));
   }
 
   void replan(Federation next) {
@@ -212,6 +226,7 @@ final class Archipelago {
         replica.state.found(old.replica.state.epoch() + 1, now());
       }
       directory = replica.state.add(new Directory(replica.state, CheapCurves.INSTANCE));
+      directory.connect(couriers.at(name, replica));
       directory.found(federation, List.of(CheapCurves.key(name)));
       ledger = new StoredLedger(replica.state.store(), replica.state.zones());
       transport = network.join(replica);
@@ -269,11 +284,14 @@ final class Archipelago {
 
     /** Only within an entry. */
     void create(String apex, int names, int serial) {
-      remove(Name.of(apex));
+      install(Archipelago.zone(apex, names, serial));
+    }
+
+    /** Only within an entry. */
+    void install(Zone built) {
+      remove(built.apex());
       new OwnSerials(replica.state, ledger)
-          .begin(
-              Ledger.Copy.of(Archipelago.zone(apex, names, serial)),
-              new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
+          .begin(Ledger.Copy.of(built), new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
     }
 
     /** Only within an entry. */

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.Archipelago.Island;
-import interisland.replication.feed.wire.Control;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
@@ -57,39 +55,6 @@ class HidingTest {
   }
 
   @Test
-  void aZoneStaysHiddenWhicheverIslandHearsOfItsMoveFirst() {
-    for (boolean heirFirst : List.of(false, true)) {
-      Archipelago moving = new Archipelago("earth-luna", "earth-mars", "luna-mars");
-      Island old = moving.found("earth");
-      Island luna = moving.found("luna");
-      old.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
-      old.add("medical.earth", 3);
-      var move = new DirectoryCommand.Replace(moving.giving("medical.earth", "luna"));
-      for (Island island : heirFirst ? List.of(luna, old) : List.of(old, luna)) {
-        assertThat(luna.feeds.status().hidden()).isEmpty();
-        island.order(move);
-        moving.run(5000);
-        luna.restart();
-      }
-      assertThat(luna.feeds.status().hidden()).isEqualTo(MEDICAL);
-    }
-  }
-
-  @Test
-  void anIslandCannotHideAZoneThatDidNotComeFromIt() {
-    Island mars = sea.found("mars");
-    mars.replica.entry(
-        () ->
-            mars.transport.send(
-                "earth",
-                Transport.Channel.CONTROL,
-                new Control("mars", 0, new Control.Hidden(Archipelago.patterns("earth.", "mars.")))
-                    .encode()));
-    sea.run(5000);
-    assertThat(earth.feeds.status().hidden()).isEmpty();
-  }
-
-  @Test
   void aHiddenZoneStaysHiddenWhenItsNewIslandAddsItFromAFileOfItsOwn() {
     Archipelago moving = new Archipelago("earth-luna", "earth-mars", "luna-mars");
     Island old = moving.found("earth");
@@ -100,7 +65,7 @@ class HidingTest {
     moving.run(70_000);
     assertThat(mars.zone("medical.earth")).isNull();
 
-    moving.replan(moving.giving("medical.earth", "luna"));
+    moving.offer("medical.earth", "luna");
     moving.run(70_000);
     luna.add("medical.earth", 3);
     old.replica.entry(() -> old.remove(Name.of("medical.earth")));
@@ -121,10 +86,10 @@ class HidingTest {
       old.replica.entry(
           () -> new OwnSerials(old.replica.state, old.ledger).end(old.zone("medical.earth")));
 
-      moving.replan(moving.giving("medical.earth", "luna"));
+      moving.offer("medical.earth", "luna");
       moving.run(70_000);
 
-      assertThat(luna.feeds.status().hidden()).isEqualTo(MEDICAL);
+      assertThat(luna.feeds.isHiddenByName(Name.of("medical.earth"))).isTrue();
     }
   }
 }

@@ -4,9 +4,10 @@ import static interisland.ticket.Island.desk;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -17,25 +18,23 @@ import interisland.origin.update.Transaction;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
-import interisland.replication.feed.wire.Catalog;
-import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.Tickets;
+import interisland.zone.Head;
 import interisland.zone.Zone;
-import interisland.zone.ZoneInfo;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -45,11 +44,12 @@ import org.xbill.DNS.Type;
 
 /**
  * The zone farm.earth. moves from Earth to Luna, while whoever may update it does. Mars holds it
- * whole from a hub, and Vesta holds one name of it. Each island hears of the new suffix at its own
- * time.
+ * whole from a hub, and Vesta holds one name of it. The zone lists flow throughout, and each island
+ * hears the directory's statements at its own time.
  */
 class MoveTest {
   private static final String FARM = "farm.earth.";
+  private static final Name APEX = Name.of(FARM);
   private static final Name HOST = Name.of("host1." + FARM);
   private static final String[] ALL = {"earth.", "*.earth."};
 
@@ -61,131 +61,119 @@ class MoveTest {
   private static final String[] THROUGH_HUB = {"earth-hub", "luna-hub", "hub-mars", "hub-vesta"};
 
   enum Step {
-    EARTH_HEARS,
     LUNA_HEARS,
     HUB_HEARS,
-    OUTPOSTS_HEAR,
+    MARS_HEARS,
+    VESTA_HEARS,
     LUNA_ADDS,
     EARTH_REMOVES
   }
 
-  /** Luna can add the zone only once it has the suffix. */
-  private static Stream<List<Step>> orders(List<Step> done) {
+  /** Luna can add the zone only once it has the deed, which may have to pass the hub. */
+  private static Stream<List<Step>> orders(List<Step> done, boolean throughHub) {
     if (done.size() == Step.values().length) {
       return Stream.of(done);
     }
+    boolean lunaHolds =
+        done.contains(Step.LUNA_HEARS) && (!throughHub || done.contains(Step.HUB_HEARS));
     return Stream.of(Step.values())
-        .filter(
-            step ->
-                !done.contains(step) && (step != Step.LUNA_ADDS || done.contains(Step.LUNA_HEARS)))
-        .flatMap(step -> orders(Stream.concat(done.stream(), Stream.of(step)).toList()));
+        .filter(step -> !done.contains(step) && (step != Step.LUNA_ADDS || lunaHolds))
+        .flatMap(
+            step -> orders(Stream.concat(done.stream(), Stream.of(step)).toList(), throughHub));
   }
+
+  private static final List<Step> ALL_HEAR =
+      List.of(Step.HUB_HEARS, Step.LUNA_HEARS, Step.MARS_HEARS, Step.VESTA_HEARS);
 
   @Test
   void everyOrderOfTheStepsEndsWithLunasZoneEverywhere() {
     for (String[] links : List.of(THROUGH_EARTH, THROUGH_HUB)) {
-      orders(List.of())
+      orders(List.of(), List.of(links).contains("luna-hub"))
           .forEach(
               order ->
-                  assertThatCode(() -> new Move(links).take(order).finish())
+                  assertThatCode(() -> new Move(links).begin().take(order).finish())
                       .as("%s over %s", order, List.of(links))
                       .doesNotThrowAnyException());
     }
   }
 
   @Test
-  void theOldOriginServesItsZoneUnchangedAndSaysSoUntilItIsRemoved() {
-    Move move = new Move(THROUGH_EARTH);
-    move.take(
-        List.of(
-            Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
-    move.earth.restart();
-    move.sea.run(2000);
+  void theOldOriginKeepsItsZoneUnservedUntilItIsRemovedAndLunaListsIt() {
+    Move move = new Move(THROUGH_EARTH).begin().take(ALL_HEAR);
+    Island earth = move.earth;
+    assertThat(move.update(earth, FARM)).hasMessageContaining("has moved to the island luna");
+    assertThat(earth.alarms()).singleElement().asString().startsWith("zone-moved luna");
+    assertThat(move.luna.alarms()).singleElement().asString().startsWith("zone-awaited");
 
-    assertThat(move.update(move.earth, FARM)).hasMessageContaining("has moved to the island luna");
-    assertThat(move.earth.alarms()).singleElement().asString().startsWith("zone-moved luna");
-    assertThat(move.answer(move.earth).zones().getFirst().zone().info().origin())
-        .isEqualTo("earth");
-    move.take(List.of(Step.EARTH_REMOVES)).finish();
+    move.take(List.of(Step.EARTH_REMOVES));
+    earth.restart();
+    move.sea.run(3_600_000);
+    assertThat(earth.zone(FARM).info().origin()).isEqualTo("earth");
+    assertThat(move.sea.islands.values())
+        .allMatch(island -> move.answer(island).status() == Answer.Status.MISS);
+    move.take(List.of(Step.LUNA_ADDS)).finish();
+  }
+
+  @Test
+  void theDeedNamesTheLastVersion() {
+    Move move = new Move(THROUGH_HUB);
+    byte[] earlier = move.earth.zone(FARM).head().digest();
+    move.goOn();
+    move.begin().take(ALL_HEAR).luna.restart();
+    Feeds luna = move.luna.feeds;
+
+    assertThat(luna.isPromised(APEX, move.earth.zone(FARM).head().digest(), false)).isTrue();
+    assertThatThrownBy(() -> luna.isPromised(APEX, earlier, false)).hasMessageContaining("--force");
+    assertThat(luna.isPromised(APEX, earlier, true)).isFalse();
   }
 
   /** A gateway that has started again works out the same from the zones alone. */
   @Test
   void aRemovedZoneIsNotCededThoughItsHeirsReplicaCameInTheSameEntry() {
-    Move move = new Move(THROUGH_EARTH);
-    move.take(
-        List.of(
-            Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.LUNA_ADDS));
+    Move move = new Move(THROUGH_EARTH).begin().take(ALL_HEAR).take(List.of(Step.LUNA_ADDS));
     move.sea.run(70_000);
     Island earth = move.earth;
-    Name apex = Name.of(FARM);
     Zone heirs = move.luna.zone(FARM);
-    assertThat(earth.zones().confirmedAt(ZoneInfo.CEDED_SOURCE)).isPositive();
 
     earth.replica.entry(
         () -> {
-          earth.remove(apex);
+          earth.remove(APEX);
           // As a heartbeat of Luna's does.
-          earth.replica.state.zones().installPartial(apex, heirs.info(), heirs.head());
+          earth.replica.state.zones().installPartial(APEX, heirs.info(), heirs.head());
         });
 
-    assertThat(earth.zones().confirmedAt(ZoneInfo.CEDED_SOURCE)).isZero();
-    assertThat(earth.feeds.isCeded(apex)).isFalse();
+    assertThat(earth.order(new FeedCommand.Release(APEX))).isFalse();
     move.finish();
   }
 
-  /** Mars may have shown Luna's zone, in the time that it has forgotten. */
+  /** Each may have shown Luna's zone, in the time that it has forgotten. */
   @Test
-  void aRestoredReplicaDoesNotShowAZoneThatItsOriginKnowsToHaveMoved() {
-    Move move = new Move(THROUGH_HUB);
-    move.take(List.of(Step.EARTH_HEARS));
+  void aRestoredReplicaThatHasNotHeardOfTheMoveDoesNotShowEarthsCopy() {
+    Move move = new Move(THROUGH_EARTH).begin().take(List.of(Step.LUNA_HEARS, Step.LUNA_ADDS));
     move.mars.restore();
+    move.restoreVesta();
+    move.earth.restart();
     move.sea.run(200_000);
+
+    assertThat(move.mars.directory.federation().holder(APEX)).isEqualTo("earth");
     assertThat(move.mars.shows("earth.", move.earth.zone("earth.").head())).isTrue();
     assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.MISS);
-
-    move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
-    move.sea.run(200_000);
-    assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.OK);
-    assertThat(move.mars.alarms()).isEmpty();
-  }
-
-  @Test
-  void norDoesARestoredPartialReplica() {
-    Move move = restoreVestaInAMove();
-    move.earth.restart();
-    move.sea.run(70_000);
     assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.MISS);
-
-    move.take(List.of(Step.LUNA_HEARS, Step.LUNA_ADDS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
-    move.take(List.of(Step.EARTH_REMOVES)).finish();
+    move.take(ALL_HEAR).take(List.of(Step.EARTH_REMOVES)).finish();
   }
 
   @Test
-  void itsOldOriginSendsItNoMoreHeartbeatsThanUsual() {
-    Move move = restoreVestaInAMove();
+  void anIslandThatWaitsForTheZoneIsSentNoMoreHeartbeatsThanUsual() {
+    Move move = new Move(THROUGH_HUB).begin();
+    move.restoreVesta();
+    move.sea.run(200_000);
+    move.goOn();
     move.sea.network.sent.clear();
     move.sea.run(600_000);
 
     assertThat(move.sea.network.sent)
         .filteredOn(message -> message.from().equals("earth") && message.to().equals("vesta"))
         .hasSizeLessThanOrEqualTo(11);
-  }
-
-  @Test
-  void itIsShownAgainIfTheMoveIsCalledOff() {
-    Move move = restoreVestaInAMove();
-    move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
-    move.sea.run(130_000);
-    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.OK);
-    move.settleOn(move.earth, move.luna);
-  }
-
-  @Test
-  void itsTicketIsAnsweredIfTheOldOriginRemovesTheZoneFirst() {
-    Move move = restoreVestaInAMove();
-    move.take(List.of(Step.EARTH_REMOVES, Step.LUNA_HEARS, Step.LUNA_ADDS));
-    move.take(List.of(Step.HUB_HEARS, Step.OUTPOSTS_HEAR)).finish();
   }
 
   /** The hub never had a name of the zone, just like an island whose backup had none. */
@@ -200,7 +188,7 @@ class MoveTest {
     Partials names = late.addPartials();
     Tickets tickets = late.replica.state.add(new Tickets(late.replica.state, late.ledger, names));
     tickets.found(new byte[32], 10);
-    move.hear(move.earth);
+    move.begin();
     Requester host = new Requester(InetAddress.getLoopbackAddress(), "host");
     late.replica.await(
         desk(tickets, late.replica, late.replica.state.loop()).issue(host, HOST, Type.A, false));
@@ -209,11 +197,12 @@ class MoveTest {
     assertThat(tickets.open()).isOne();
 
     if (calledOff) {
-      move.earth.order(new DirectoryCommand.Replace(move.sea.federation));
-    } else {
-      move.hear(move.luna);
+      move.sea.offer(FARM, "nobody");
+    }
+    move.sea.couriers.release("hub", "luna");
+    move.sea.run(5000);
+    if (!calledOff) {
       move.luna.replica.entry(() -> move.luna.create(FARM, 5, 1000));
-      move.hear(late);
     }
     move.sea.run(130_000);
     assertThat(move.answer(late).status()).isEqualTo(Answer.Status.OK);
@@ -221,124 +210,68 @@ class MoveTest {
     assertThat(tickets.open()).isZero();
   }
 
-  private static Move restoreVestaInAMove() {
-    Move move = new Move(THROUGH_HUB);
-    move.take(List.of(Step.EARTH_HEARS));
-    move.vesta.restore();
-    move.vesta.transport.startOver();
-    move.vesta.replica.entry(move.vestasNames::restored);
-    move.sea.run(200_000);
-    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.MISS);
-    move.goOn();
-    return move;
-  }
-
-  @Test
-  @KnownBug("restored-before-an-untold-move")
-  void norDoesOneWhoseOldOriginHasNotHeard() {
-    Move move = new Move(THROUGH_HUB);
-    move.take(List.of(Step.LUNA_HEARS, Step.LUNA_ADDS));
-    requireNoOldCopyAfterRestore(move);
-  }
-
-  private static void requireNoOldCopyAfterRestore(Move move) {
-    move.mars.restore();
-    move.sea.run(200_000);
-    assertThat(move.answer(move.mars).status())
-        .as("restored-before-an-untold-move")
-        .isEqualTo(Answer.Status.MISS);
-  }
-
   /** A node that restarted between the two entries would otherwise differ from the others. */
   @Test
-  void aSuffixThatComesBackLeavesNoWorkForTheNextLogEntry() {
-    Move move = new Move(THROUGH_HUB);
-    move.take(List.of(Step.values())).finish();
-    Island earth = move.earth;
-    Supplier<byte[]> ownFeed =
-        () -> {
-          earth.feeds.flush();
-          return earth.replica.state.store().get(FeedTable.FEEDS.key("earth").toBytes());
-        };
-
-    earth.replica.entry(
-        () -> earth.directory.apply(new DirectoryCommand.Replace(move.sea.federation)));
-    byte[] before = ownFeed.get();
-    earth.replica.entry(() -> {});
-
-    assertThat(ownFeed.get()).isEqualTo(before);
-  }
-
-  @Test
-  void aZoneThatIsLeftUnderNoSuffixRaisesTheAlarmToo() {
-    Archipelago sea = new Archipelago("earth-luna");
-    Island earth = sea.found("earth");
-    List<Party> parties = new ArrayList<>(sea.federation.parties());
-    Party old = parties.getFirst();
-    parties.set(
-        0, new Party("earth", old.number(), old.kind(), List.of(Name.of("terra")), old.keys()));
-
-    sea.replan(new Federation(parties, sea.federation.contacts()));
-    sea.run(2000);
-
-    assertThat(earth.alarms()).singleElement().asString().startsWith("zone-moved no island");
-  }
-
-  @Test
-  void oneOrderHandsASuffixOverAndTheAlarmNamesAZoneThatWasHidden() {
-    Archipelago sea = new Archipelago("earth-luna");
-    Island luna = sea.found("luna");
-    Island earth = sea.found("earth");
-    luna.order(new FeedCommand.Hide(Archipelago.patterns("luna.")));
-    List<Party> parties = new ArrayList<>();
-    for (Party old : earth.directory.federation().parties()) {
-      List<Name> suffixes =
-          old.name().equals("earth")
-              ? List.of(Name.of("earth"), Name.of("luna"))
-              : List.of(Name.of("moon"));
-      parties.add(
-          new Party(old.name(), old.number(), old.kind(), suffixes, old.keys(), old.authority()));
+  void aDeedLeavesNoWorkForTheNextLogEntry() {
+    Move move = new Move(THROUGH_HUB).begin();
+    for (Step step : List.of(Step.HUB_HEARS, Step.LUNA_HEARS, Step.MARS_HEARS, Step.LUNA_ADDS)) {
+      move.act(step);
+      for (Island island : move.sea.islands.values()) {
+        List<Object> before = feedRows(island);
+        island.restart();
+        island.replica.entry(() -> {});
+        assertThat(feedRows(island)).as("%s after %s", island.name, step).isEqualTo(before);
+      }
+      move.goOn();
     }
-    Federation takerFirst = new Federation(parties, List.of());
+  }
 
-    earth.order(new DirectoryCommand.Introduce(takerFirst, false, false));
-    luna.order(new DirectoryCommand.Introduce(takerFirst, false, true));
-    sea.run(2000);
-
-    assertThat(earth.zones().claim(Name.of("luna")).island()).isEqualTo("earth");
-    assertThat(luna.alarms())
-        .singleElement()
-        .asString()
-        .startsWith("zone-moved earth")
-        .contains("luna. is hidden here");
+  private static List<Object> feedRows(Island island) {
+    island.feeds.flush();
+    List<Object> rows = new ArrayList<>(island.zones().claims());
+    island
+        .replica
+        .state
+        .store()
+        .scanPrefix(
+            new byte[] {Keyspace.FEED.key(0).toBytes()[0]},
+            (key, value) -> rows.add(List.of(ByteBuffer.wrap(key), ByteBuffer.wrap(value))));
+    return rows;
   }
 
   @Test
-  void aFastClockAtTheNewOriginDoesNotEndTheWait() {
-    Move move = new Move(THROUGH_HUB);
-    move.luna.clockErrorMs = 3_600_000;
-    move.take(List.of(Step.EARTH_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR, Step.EARTH_REMOVES));
-    move.sea.run(130_000);
-    move.goOn();
+  void oneOrderHandsOverASuffixAndLeavesOutThoseBelowIt() {
+    Move move = new Move(THROUGH_EARTH).take(ALL_HEAR);
+    List<Party> parties = Archipelago.giving(move.earth.directory.federation(), "earth.", "luna");
+    parties = Archipelago.giving(new Federation(parties, List.of()), FARM, "earth");
+    Head before = move.mars.zone(FARM).head();
+    move.earth.order(
+        new DirectoryCommand.Introduce(
+            new Federation(parties.reversed(), List.of()), false, false));
 
-    assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.MISS);
+    BooleanSupplier interrupted = () -> !move.mars.shows(FARM, before);
+    assertThat(move.sea.scheduler.runUntil(interrupted, 130_000)).isFalse();
+    assertThat(move.update(move.earth, FARM)).isNull();
+    assertThat(move.update(move.earth, "earth.")).hasMessageContaining("has moved");
+    assertThat(move.luna.feeds.isAwaited(Name.of("earth."))).isTrue();
+    assertThat(move.luna.feeds.isAwaited(APEX)).isFalse();
+    move.sea.awaitEqual(FARM, move.earth, move.luna, move.mars);
   }
 
   @Test
-  void theWaitLastsUntilTheZoneAboveHasCaughtUp() {
+  void aZoneThatIsMergedIntoTheOneAboveMissesUntilThatHasCaughtUp() {
     Archipelago sea = new Archipelago("earth-luna", "earth-mars");
-    Federation merged = sea.federation;
     sea.federation = sea.giving(FARM, "luna");
     Island earth = sea.found("earth");
     Island luna = sea.found("luna");
     Island mars = sea.found("mars", ALL);
     luna.add(FARM, 3);
     sea.awaitEqual(FARM, luna, mars);
-    sea.replan(merged);
-    luna.replica.entry(() -> luna.remove(Name.of(FARM)));
+    sea.offer(FARM, "nobody");
     sea.run(5000);
     sea.network.bytesPerSecond = 4000;
     earth.edit("earth.", 1500, 20, 200);
+    assertThat(earth.order(new FeedCommand.GiveUp(APEX))).isTrue();
 
     sea.run(900_000);
     assertThat(mars.zone("earth.").head()).isNotEqualTo(earth.zone("earth.").head());
@@ -350,28 +283,31 @@ class MoveTest {
         .isEqualTo(Answer.Status.NXDOMAIN);
   }
 
-  @Test
-  void aMarkKeepsItsZonesBound() {
-    Move move = new Move(THROUGH_HUB);
-    move.take(List.of(Step.EARTH_HEARS, Step.OUTPOSTS_HEAR, Step.HUB_HEARS, Step.EARTH_REMOVES));
-    move.mars.restart();
-    Catalog list = new Catalog(move.mars.replica.state.store(), "earth");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveThatIsCalledOffLeavesTheZoneWithEarth(boolean removalOrdered) {
+    Move move = new Move(THROUGH_HUB).begin().take(ALL_HEAR);
+    move.take(removalOrdered ? List.of(Step.EARTH_REMOVES) : List.of());
 
-    assertThat(list.get(Name.of(FARM)).hasMoved()).isTrue();
-    assertThat(list.get(Name.of(FARM)).shape().staleAfterMs()).isEqualTo(Archipelago.BOUND_MS);
+    move.sea.offer(FARM, "nobody");
+    move.goOn();
+
+    assertThat(move.update(move.earth, FARM)).isNull();
+    move.settleOn(move.earth, move.luna);
   }
 
   @Test
-  void aMoveThatIsCalledOffLeavesTheZoneWithEarth() {
-    Move move = new Move(THROUGH_HUB);
-    move.take(List.of(Step.EARTH_HEARS, Step.LUNA_HEARS, Step.HUB_HEARS, Step.OUTPOSTS_HEAR));
+  void earthsCopyIsNeverServedAgainOnceLunaHasChangedTheZone() {
+    Move move = new Move(THROUGH_HUB).begin().take(ALL_HEAR).take(List.of(Step.LUNA_ADDS));
+    move.sea.offer(FARM, "nobody");
+    move.goOn();
+    move.sea.run(130_000);
+    assertThat(move.update(move.earth, FARM)).isNotNull();
+    assertThat(move.sea.islands.values())
+        .allMatch(island -> move.answer(island).status() == Answer.Status.MISS);
 
-    for (Island island : List.of(move.mars, move.vesta, move.hub, move.luna, move.earth)) {
-      island.order(new DirectoryCommand.Replace(move.sea.federation));
-      move.goOn();
-    }
-
-    assertThat(move.update(move.earth, FARM)).isNull();
+    move.earth.replica.entry(() -> move.earth.create(FARM, 5, 2000));
+    move.luna.order(new FeedCommand.Release(APEX));
     move.settleOn(move.earth, move.luna);
   }
 
@@ -388,11 +324,6 @@ class MoveTest {
     private final Tickets tickets;
     private final TicketIssuer desk;
     private int turns;
-
-    /**
-     * Earth removed the zone before it knew of any move, so for all that it knew the zone ended.
-     */
-    private boolean removedUnheard;
 
     Move(String[] links) {
       sea = new Archipelago(links);
@@ -420,46 +351,48 @@ class MoveTest {
       assertThat(answer(vesta).status()).isEqualTo(Answer.Status.OK);
     }
 
+    /** Earth offers the suffix and signs it over, and no other island hears of either. */
+    Move begin() {
+      sea.couriers.holdUp("luna", "hub", "mars", "vesta");
+      sea.offer(FARM, "luna");
+      sea.run(600);
+      goOn();
+      return this;
+    }
+
     Move take(List<Step> steps) {
       for (Step step : steps) {
-        switch (step) {
-          case EARTH_HEARS -> hear(earth);
-          case LUNA_HEARS -> hear(luna);
-          case HUB_HEARS -> hear(hub);
-          case OUTPOSTS_HEAR -> List.of(mars, vesta).forEach(this::hear);
-          case LUNA_ADDS -> luna.replica.entry(() -> luna.create(FARM, 5, 1000));
-          case EARTH_REMOVES -> {
-            removedUnheard = earth.zones().claim(HOST).island().equals("earth");
-            earth.replica.entry(() -> earth.remove(Name.of(FARM)));
-          }
-        }
+        act(step);
         goOn();
       }
       return this;
     }
 
-    private void hear(Island island) {
-      List<Party> parties = new ArrayList<>(sea.federation.parties());
-      parties.replaceAll(
-          party ->
-              party.name().equals("luna")
-                  ? new Party(
-                      "luna",
-                      party.number(),
-                      party.kind(),
-                      List.of(Name.of("luna"), Name.of(FARM)),
-                      party.keys())
-                  : party);
-      island.order(
-          new DirectoryCommand.Replace(new Federation(parties, sea.federation.contacts())));
+    void act(Step step) {
+      switch (step) {
+        case LUNA_HEARS -> sea.couriers.release("luna");
+        case HUB_HEARS -> sea.couriers.release("hub");
+        case MARS_HEARS -> sea.couriers.release("mars");
+        case VESTA_HEARS -> sea.couriers.release("vesta");
+        case LUNA_ADDS -> luna.replica.entry(() -> luna.create(FARM, 5, 1000));
+        case EARTH_REMOVES -> assertThat(earth.order(new FeedCommand.Release(APEX))).isTrue();
+      }
     }
 
-    /** Earth's other zone keeps flowing, no message is rejected, and no serial goes back. */
+    void restoreVesta() {
+      vesta.restore();
+      vesta.transport.startOver();
+      vesta.replica.entry(vestasNames::restored);
+    }
+
+    /** Earth's other zone flows, nothing is rejected or denied, and no serial goes back. */
     void goOn() {
       sea.run(600);
+      List<Boolean> saved = new ArrayList<>();
       updaters.keySet().stream()
           .sorted(Comparator.comparing(island -> island.name))
-          .forEach(origin -> update(origin, FARM));
+          .forEach(origin -> saved.add(update(origin, FARM) == null));
+      assertThat(saved).as("one island at most takes updates").contains(false);
       assertThat(update(earth, "earth.")).isNull();
       if (answer(vesta).status() == Answer.Status.MISS) {
         Requester host = new Requester(InetAddress.getLoopbackAddress(), "host " + turns);
@@ -469,11 +402,9 @@ class MoveTest {
       assertThat(mars.shows("earth.", earth.zone("earth.").head())).as("earth. flows").isTrue();
       for (Island island : sea.islands.values()) {
         assertThat(island.alarms()).noneMatch(alarm -> alarm.startsWith("feed-rejected"));
-        if (!removedUnheard) {
-          assertThat(answer(island).status())
-              .as(island.name)
-              .isIn(Answer.Status.OK, Answer.Status.MISS);
-        }
+        assertThat(answer(island).status())
+            .as(island.name)
+            .isIn(Answer.Status.OK, Answer.Status.MISS);
         for (Answer.Source source : answer(island).zones()) {
           if (source.zone().apex().equals(Name.of(FARM))) {
             assertThat(source.serial()).isGreaterThanOrEqualTo(shown.getOrDefault(island, 0));

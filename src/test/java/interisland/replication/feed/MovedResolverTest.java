@@ -4,25 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.external.resolver.Outside;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
+import interisland.federation.Deeds;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
-/** Luna's resolver sees the names under a suffix from Earth, which Luna has yet to hear. */
+/** Luna's resolver sees the names under a suffix that has come from Earth, which hid some. */
 class MovedResolverTest {
   private static final String SUFFIX = "lab.earth.";
   private static final Name SECRET = Name.of("db.vault.lab.earth.");
@@ -33,7 +32,6 @@ class MovedResolverTest {
   private final Island luna = sea.found("luna");
   private final Island mars = sea.found("mars");
   private final Partials asking = mars.addPartials();
-  private final List<StreamMessage> late = new ArrayList<>();
 
   MovedResolverTest() {
     luna.replica.state.add(
@@ -41,47 +39,44 @@ class MovedResolverTest {
             luna.replica.state,
             luna.ledger,
             luna.addPartials(),
-            () -> sea.federation,
+            luna.directory::federation,
             luna.feeds::infoChanged));
     earth.order(new FeedCommand.Hide(Archipelago.patterns("vault.lab.earth.")));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void onlyTheNamesThatEarthDidNotHideLeaveOnceItIsHeard(boolean listedByEarth) {
+  void onlyTheNamesThatEarthDidNotHideLeave(boolean listedByEarth) {
     if (listedByEarth) {
       earth.add(SUFFIX, 3);
     }
-    moveUnheard();
-    requireOnlyTheOpenNameOnceHeard();
+    move(SUFFIX);
+    open(SUFFIX);
+    requireOnlyTheOpenName();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoThoseOfAZoneThatAWildcardHidAndLunaHasNeverHad(boolean removedAtEarth) {
+    earth.order(new FeedCommand.Publish(Archipelago.patterns("vault.lab.earth.")));
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("*.lab.earth.")));
+    earth.add("vault.lab.earth.", 3);
+    if (removedAtEarth) {
+      earth.replica.entry(() -> earth.remove(Name.of("vault.lab.earth.")));
+    }
+    move(SUFFIX);
+    open(SUFFIX);
+    requireOnlyTheOpenName();
   }
 
   @Test
-  void anOrderEndsTheWait() {
-    moveUnheard();
-    luna.order(new FeedCommand.Publish(Archipelago.patterns(SUFFIX)));
-    sea.run(5000);
-    resolve(OPEN);
-    assertThat(atMars(OPEN)).isEqualTo(Status.OK);
-  }
-
-  @Test
-  void soDoesTheZonesRemoval() {
-    moveUnheard();
-    luna.order(new OutsideCommand.Close(Name.of(SUFFIX)));
-    sea.run(5000);
-    assertThat(luna.alarms()).noneMatch(alarm -> alarm.startsWith("hiding-unheard"));
-  }
-
-  @Test
-  void aResolversZoneAboveWaitsToo() {
-    sea.replan(sea.giving(SUFFIX, "earth"));
-    sea.replan(sea.giving("earth.", "luna"));
+  void norDoTheyThroughAResolversZoneAbove() {
     earth.replica.entry(() -> earth.remove(Name.of("earth.")));
+    sea.offer(SUFFIX, "earth");
+    move("earth.");
     open("earth.");
-    cutAndMove();
-    requireMisses();
-    requireOnlyTheOpenNameOnceHeard();
+    move(SUFFIX);
+    requireOnlyTheOpenName();
   }
 
   @Test
@@ -106,18 +101,9 @@ class MovedResolverTest {
     assertThat(atMars(name)).isEqualTo(Status.OK);
   }
 
-  private void moveUnheard() {
-    cutAndMove();
-    open(SUFFIX);
-    requireMisses();
-  }
-
-  private void cutAndMove() {
+  private void move(String suffix) {
+    sea.offer(suffix, "luna");
     sea.run(70_000);
-    sea.network.lost =
-        sent -> sent.from().equals("earth") && sent.to().equals("luna") && late.add(sent);
-    sea.replan(sea.giving(SUFFIX, "luna"));
-    sea.run(1_000_000);
   }
 
   private void open(String apex) {
@@ -127,15 +113,8 @@ class MovedResolverTest {
             new WayOut(Name.of(apex), server, Archipelago.BOUND_MS, 60, 100, List.of())));
   }
 
-  private void requireMisses() {
+  private void requireOnlyTheOpenName() {
     luna.order(new OutsideCommand.Preload(List.of(SECRET, OPEN)));
-    ask(SECRET, OPEN);
-    assertThat(List.of(atMars(SECRET), atMars(OPEN))).containsOnly(Status.MISS);
-  }
-
-  private void requireOnlyTheOpenNameOnceHeard() {
-    sea.network.lost = _ -> false;
-    late.forEach(sent -> sea.islands.get(sent.to()).transport.receive(sent));
     ask(SECRET, OPEN);
     assertThat(atMars(SECRET)).isEqualTo(Status.NXDOMAIN);
     assertThat(atMars(OPEN)).isEqualTo(Status.OK);
@@ -155,7 +134,8 @@ class MovedResolverTest {
   private void resolve(Name name) {
     Rr address = new Rr(name, Type.A, 300, new byte[] {10, 0, 0, 1});
     Verdict verdict = new Verdict(Verdict.Kind.EXISTS, List.of(address), List.of());
-    luna.order(new OutsideCommand.Resolved(luna.zones().enclosing(name).apex(), name, verdict));
+    Name apex = Deeds.nearest(name, luna.zones()::get).apex();
+    luna.order(new OutsideCommand.Resolved(apex, name, verdict));
     sea.run(5000);
   }
 

@@ -19,6 +19,7 @@ import interisland.zone.Claim;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.MergedNames;
@@ -224,10 +225,18 @@ public final class Subscriptions implements Ledger.Listener {
     if (isBeyondSuffix(zone, name) && !MergedNames.has(zone, name)) {
       return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
     }
-    Zone nearest = zone.whole() ? null : replica.zones().snapshot().enclosing(name);
-    return nearest != null && (isHidden(nearest) || isInAbsentHiddenZone(name, nearest))
-        ? resolver.get().denial(zone.apex(), name)
-        : zone.verdict(name);
+    if (zone.whole()) {
+      return zone.verdict(name);
+    }
+    Zones zones = replica.zones().snapshot();
+    Zone nearest = zones.enclosing(name);
+    Claim claim = nearest == null ? zones.claim(name) : null;
+    // An awaited zone that is not hidden is closed.
+    boolean hidden =
+        nearest == null
+            ? claim != null && claim.awaited()
+            : isHidden(nearest) || isInAbsentHiddenZone(name, nearest);
+    return hidden ? resolver.get().denial(zone.apex(), name) : zone.verdict(name);
   }
 
   /**
@@ -247,7 +256,10 @@ public final class Subscriptions implements Ledger.Listener {
   /** A hidden zone stays hidden once it is removed, and before it has come. */
   private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
     for (Name apex = name; apex.length() > nearest.apex().length(); apex = apex.parent()) {
-      if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || serials.wasRemoved(apex))) {
+      if (lists.isHidden(apex)
+          && (lists.isHiddenByName(apex)
+              || serials.wasRemoved(apex)
+              || serials.isInherited(apex))) {
         return true;
       }
     }
