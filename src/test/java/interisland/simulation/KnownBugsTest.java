@@ -80,8 +80,6 @@ class KnownBugsTest {
         .isGreaterThan(left / 2);
   }
 
-  }
-
   /** The one peer that runs cannot outvote it. */
   @Test
   @KnownBug("fast-clock-delays-start")
