@@ -593,7 +593,8 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
     assertThat(setSerial(SHOP, 5010)).isNull();
-    giveMars(true, SHOP);
+    giveMars(SHOP);
+    world.run(1000);
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
@@ -606,7 +607,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path before = backUp();
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     Path backup = knownToTheBackup ? backUp() : before;
     byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
@@ -617,11 +618,12 @@ class EarlierLifeTest {
     restore(backup);
     world.site("earth").machines().forEach(Machine::kill);
     world.start();
+    world.run(2000);
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
     assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
 
     if (undone) {
-      giveMars(false);
+      giveMars();
       world.run(20_000);
     }
     assertThat(order("earth", new Rewind(ALL))).isEmpty();
@@ -643,7 +645,7 @@ class EarlierLifeTest {
   void itStillMissesWhenItsSuffixReturnsUntilItIsAddedAgain(boolean restoredAgain) {
     restore(backUpAndShowShopAtMarsSerial());
 
-    giveMars(false);
+    giveMars();
     world.run(20_000);
     if (restoredAgain) {
       restore(backUp());
@@ -654,6 +656,7 @@ class EarlierLifeTest {
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     add(SHOP, 5000);
+    order("earth", new FeedCommand.Publish(List.of(new ZonePattern(SHOP))));
     order("mars", new OwnZoneCommand.Remove(SHOP));
     order("mars", new FeedCommand.Adopt("earth"));
     world.run(40_000);
@@ -680,7 +683,7 @@ class EarlierLifeTest {
   @Test
   void norIfItsSuffixReturnsBeforeThat() {
     Path backup = backUpAndShowShopAtMarsSerial();
-    giveMars(false);
+    giveMars();
     world.run(20_000);
 
     restore(backup);
@@ -694,7 +697,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path backup = backUp();
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
     order("mars", new OwnZoneCommand.Add(SHOP, 1, 0, part, true, World.DAY, false));
@@ -710,7 +713,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     restore(backUp());
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     assertThat(alarms("earth")).contains("zone-moved");
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
@@ -731,13 +734,13 @@ class EarlierLifeTest {
     return Lookup.answer(gateway("earth").fence().latest().zones(), SHOP, Type.SOA, world.now());
   }
 
-  private void giveMars(boolean local, Name... more) {
+  private void giveMars(Name... more) {
     Party mars = gateway("earth").island().directory().federation().party("mars");
     List<Name> suffixes = Stream.concat(Stream.of(Name.of("mars.")), Stream.of(more)).toList();
     Party heir = new Party("mars", mars.number(), mars.kind(), suffixes, mars.keys(), true);
     order(
         "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, local));
+        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, false));
   }
 
   private void hearMars() {

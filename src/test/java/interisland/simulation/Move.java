@@ -2,23 +2,26 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.resolver.OutsideCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
-import interisland.origin.zones.OwnZoneCommand;
+import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedCommand;
+import interisland.zone.Zone;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A zone moves from island to island, and often back. A move has three steps, in any order: the
- * authority moves the suffix, the new origin adds the zone, and the old one removes it. Clients go
- * on updating it wherever it is an island's own. Islands hold hundreds of names under its wildcard,
- * so that one update keeps their links busy.
+ * A zone moves from island to island, and often back. The authority may choose the next island
+ * before the last has the zone. Each operator does what that island's alarms ask for, in any order.
+ * Clients go on updating the zone wherever it is an island's own. Islands hold hundreds of names
+ * under its wildcard, so that one update keeps their links busy.
  */
 final class Move implements Story {
   /** More than one reply can carry the changes of. */
@@ -29,16 +32,19 @@ final class Move implements Story {
   private final Site home;
   private final Name apex;
   private final Name www;
-  private final boolean hasParent;
   private final Name wildcard;
-
-  /** Whether the old origin keeps the zone until it knows of the move, and the new one has it. */
-  private final boolean overlaps;
-
+  private final boolean hasParent;
+  private final boolean hides;
   private final MoveWatch watch;
+  private final MovedSecrets secrets;
+
+  /** The records that an island acknowledged, and that nobody deletes. */
+  private final List<Rr> saved = new ArrayList<>();
+
   private Site source;
   private Site target;
   private int serial = 1000;
+  private int written;
   private boolean closed;
 
   Move(SideZones zones) {
@@ -49,38 +55,55 @@ final class Move implements Story {
     www = Workload.below("www", apex);
     hasParent = zones.random.nextBoolean();
     wildcard = Workload.below("*", apex);
-    overlaps = zones.random.nextInt(4) > 0;
+    hides = zones.random.nextBoolean();
     watch = new MoveWatch(zones, apex, www, wildcard);
+    secrets = new MovedSecrets(zones, apex, www);
     source = home;
     target = home;
+  }
+
+  static Name savedNames(Name apex) {
+    return Workload.below("saved", apex);
   }
 
   @Override
   public void order() {
     List<Runnable> steps = stepsLeft();
-    if (zones.random.nextInt(4) == 0) {
+    int draw = zones.random.nextInt(12);
+    if (draw < 2) {
       zones.changeSubscription(apex);
-    } else if (steps.isEmpty()) {
-      Site last = source;
-      source = target;
-      target =
-          !last.equals(source) && zones.random.nextBoolean()
-              ? last
-              : zones.pick(sites.stream().filter(site -> !site.equals(source)).toList());
-      serial = zones.random.nextInt(5) == 0 ? 1 : serial + 1000;
-      zones.referee.note(apex + " is to move to " + target.name());
+    } else if (draw < 4 && hides) {
+      watch.mayHaveEnded();
+      sites.stream()
+          .filter(this::holds)
+          .forEach(zones.random.nextInt(5) > 0 ? secrets::hide : secrets::publish);
+    } else if (steps.isEmpty() || draw == 4) {
+      chooseTarget();
+      stepsLeft().stream().findFirst().ifPresent(Runnable::run);
     } else {
       zones.pick(steps).run();
     }
   }
 
+  private void chooseTarget() {
+    Site last = source;
+    source = target;
+    target =
+        !last.equals(source) && zones.random.nextBoolean()
+            ? last
+            : zones.pick(sites.stream().filter(site -> !site.equals(source)).toList());
+    serial = zones.random.nextInt(5) == 0 ? 1 : serial + 1000;
+    zones.referee.note(apex + " is to move to " + target.name());
+  }
+
   @Override
   public void use() {
-    switch (zones.random.nextInt(6)) {
+    switch (zones.random.nextInt(7)) {
       case 0 -> watch.ask(www);
       case 1 -> watch.ask(Workload.below("new" + zones.random.nextInt(1000), apex));
       case 2 -> preload();
       case 3 -> write(www);
+      case 4 -> save();
       default -> write(wildcard);
     }
   }
@@ -90,8 +113,24 @@ final class Move implements Story {
     watch.collect();
   }
 
+  @Override
+  public boolean repeatOrders(Site restored) {
+    return zones.island(restored).isPresent() && (!holds(restored) || secrets.repeatAt(restored));
+  }
+
   private void write(Name owner) {
-    sites.forEach(site -> zones.write(site, apex, zones.newAddress(owner), () -> {}));
+    for (Site site : sites) {
+      Rr record = zones.newAddress(owner);
+      secrets.note(site, record);
+      zones.write(site, apex, record, () -> {});
+    }
+  }
+
+  private void save() {
+    for (Site site : sites) {
+      Rr record = zones.newAddress(Workload.below("n" + ++written, savedNames(apex)));
+      zones.write(site, apex, record, () -> saved.add(record));
+    }
   }
 
   private void preload() {
@@ -103,75 +142,118 @@ final class Move implements Story {
   @Override
   public Optional<String> owed() {
     List<Runnable> steps = stepsLeft();
-    if (!steps.isEmpty()) {
-      zones.pick(steps).run();
+    if (holds(target) && zones.own(target, apex).isPresent() && secrets.isHiddenAt(target)) {
+      steps.add(() -> secrets.publish(target));
+    }
+    if (!steps.isEmpty() || !sites.stream().allMatch(this::knowsTheTargetHoldsIt)) {
+      steps.forEach(Runnable::run);
       return Optional.of(apex + " never finishes its move to " + target.name());
     }
     if (!closed) {
-      zones.removeIfOutdated(target, apex);
       zones.write(target, apex, zones.newAddress(www), () -> closed = true);
       return Optional.of(apex + " takes no update at " + target.name());
     }
     zones.rewindIfBarred(apex);
-    return zones.owedEverywhere(target, apex, www).or(watch::owed);
+    return zones.owedEverywhere(target, apex, www).or(this::lostUpdate).or(watch::owed);
   }
 
+  /** Two islands that both took updates, or a hand-over of an earlier version, would lose one. */
+  private Optional<String> lostUpdate() {
+    Zone zone = zones.own(target, apex).orElse(null);
+    return saved.stream()
+        .filter(record -> zone == null || !zone.at(record.owner()).contains(record))
+        .filter(_ -> !zones.hasRestored())
+        .findFirst()
+        .map(record -> record + " was saved, and never comes to " + target.name());
+  }
+
+  private boolean holds(Site site) {
+    return holderKnownTo(site).equals(Optional.of(site.name()));
+  }
+
+  private boolean knowsTheTargetHoldsIt(Site site) {
+    return holderKnownTo(site).equals(Optional.of(target.name()));
+  }
+
+  private Optional<String> holderKnownTo(Site site) {
+    return zones.island(site).map(island -> island.directory().federation().holder(apex));
+  }
+
+  /** The authority's step comes first. */
   private List<Runnable> stepsLeft() {
     List<Runnable> steps = new ArrayList<>();
+    zones
+        .island(sites.getFirst())
+        .map(authority -> changedParties(authority.directory().federation()))
+        .filter(file -> !file.parties().isEmpty())
+        .map(file -> new DirectoryCommand.Introduce(file, false, false))
+        .ifPresent(order -> steps.add(() -> offer(order)));
     if (hasParent && zones.own(home, apex.parent()).isEmpty()) {
       steps.add(() -> zones.require(home, apex.parent(), 1, apex + " 300 IN NS ns.nowhere."));
     }
-    zones
-        .island(sites.getFirst())
-        .map(authority -> authority.directory().federation())
-        .map(this::changedParties)
-        .filter(file -> !file.parties().isEmpty())
-        .map(file -> new DirectoryCommand.Introduce(file, false, false))
-        .ifPresent(order -> steps.add(() -> moveSuffix(order)));
     for (Site site : sites) {
-      boolean has = zones.own(site, apex).isPresent();
-      if (site.equals(target) && !has) {
-        steps.add(
-            () ->
-                zones.require(
-                    site,
-                    apex,
-                    serial,
-                    zones.newAddress(www).toString(),
-                    zones.newAddress(wildcard).toString()));
-      } else if (!site.equals(target) && has) {
-        steps.add(() -> remove(site));
-      }
+      zones.island(site).flatMap(island -> stepAt(site, island)).ifPresent(steps::add);
     }
     return steps;
   }
 
+  private Optional<Runnable> stepAt(Site site, Island island) {
+    boolean holds = site.name().equals(island.directory().federation().holder(apex));
+    if (island.suffixes().isOutdated(apex)) {
+      return Optional.of(() -> zones.order(site, new FeedCommand.Release(apex)));
+    }
+    if (!holds || !site.equals(target)) {
+      return Optional.empty();
+    }
+    if (island.suffixes().closed().contains(apex)) {
+      return Optional.of(() -> open(site));
+    }
+    return island.state().view().zones().get(apex) == null
+        ? Optional.of(() -> add(island))
+        : Optional.empty();
+  }
+
   /** The order races a change to every held name. */
-  private void moveSuffix(DirectoryCommand order) {
+  private void offer(DirectoryCommand order) {
     write(wildcard);
     zones.order(sites.getFirst(), order);
   }
 
-  private void remove(Site site) {
-    if (!isReplaced(site)) {
-      if (overlaps) {
-        return;
-      }
-      watch.mayHaveEnded();
+  private void open(Site site) {
+    if (secrets.repeatAt(site)) {
+      secrets.open(site);
     }
-    zones.order(site, new OwnZoneCommand.Remove(apex));
   }
 
-  private boolean isReplaced(Site old) {
-    return zones.own(target, apex).isPresent()
-        && zones
-            .island(old)
-            .map(island -> island.state().view().zones().claim(apex))
-            .filter(claim -> claim.island().equals(target.name()))
-            .isPresent();
+  /** Adds the export that the deed promised. Only a restore can have lost that. */
+  private void add(Island taker) {
+    boolean awaited = taker.feeds().isAwaited(apex);
+    Optional<Zone> export =
+        sites.stream()
+            .flatMap(site -> zones.own(site, apex).stream())
+            .filter(zone -> awaited && isPromised(taker, zone))
+            .findFirst();
+    if (export.isPresent()) {
+      zones.add(target, export.get());
+    } else if (!awaited || zones.hasRestored()) {
+      zones.require(
+          target,
+          apex,
+          serial,
+          zones.newAddress(www).toString(),
+          zones.newAddress(wildcard).toString());
+    }
   }
 
-  /** The island that loses the suffix comes first. At home the zone needs none of its own. */
+  private boolean isPromised(Island taker, Zone zone) {
+    try {
+      return taker.feeds().isPromised(apex, zone.head().digest(), false);
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
+  /** At home the zone needs no suffix of its own. */
   private Federation changedParties(Federation known) {
     List<Party> changed = new ArrayList<>();
     for (Site site : sites) {
@@ -185,7 +267,6 @@ final class Move implements Story {
             new Party(old.name(), old.number(), old.kind(), suffixes, old.keys(), old.authority()));
       }
     }
-    changed.sort(Comparator.comparing(party -> party.suffixes().contains(apex)));
     return new Federation(changed, List.of());
   }
 }

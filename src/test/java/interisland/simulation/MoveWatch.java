@@ -50,7 +50,7 @@ final class MoveWatch {
         20, () -> zones.world.machines().filter(Machine::isUp).forEach(this::look));
   }
 
-  /** Its origin has removed it while no other island had it, or knowing of no move. */
+  /** The zone has been hidden, so other islands may rightly deny it. */
   void mayHaveEnded() {
     mayHaveEnded = true;
   }
@@ -71,11 +71,24 @@ final class MoveWatch {
         Invariant.MOVING_ZONE_IS_NOT_DENIED,
         () -> machine + " answers " + www + " with " + status);
     Zone zone = view.zones().get(apex);
+    if (zone != null && view.position() == machine.gateway().island().state().position()) {
+      requireHolder(machine, zone);
+    }
     if (zone != null && zone.info().origin().equals(machine.site.name())) {
       wildcards.put(Version.of(zone), zone.at(wildcard));
     } else if (zone != null && !zone.whole() && zone.soa() != null && !zone.info().withheld()) {
       compare(machine, zone);
     }
+  }
+
+  /** Whatever was restored, an island shows only the zone of the holder that it knows of. */
+  private void requireHolder(Machine machine, Zone zone) {
+    String holder = machine.gateway().island().directory().federation().holder(apex);
+    zones.referee.require(
+        zone.info().withheld() || zone.info().origin().equals(holder),
+        Invariant.ONLY_THE_HOLDER_SPEAKS,
+        () ->
+            machine + " shows the zone of " + zone.info().origin() + ", which is " + holder + "'s");
   }
 
   private boolean mustKnow(Machine machine) {
@@ -94,6 +107,7 @@ final class MoveWatch {
           source.stream().map(each -> new Rr(name, each.type(), each.ttl(), each.data())).toList();
       zones.referee.require(
           name.equals(www)
+              || name.isWithin(Move.savedNames(apex))
               || name.equals(apex)
               || requireNonNull(zone.verdict(name)).records().equals(right),
           Invariant.P1_ONE_COMPLETE_SERIAL,

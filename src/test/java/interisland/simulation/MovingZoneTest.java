@@ -178,6 +178,7 @@ class MovingZoneTest {
     watch(10_000);
     assertThat(gateway("vesta").island().partials().requestsSent()).isEqualTo(requests);
     add("earth");
+    order("luna", new FeedCommand.Release(DEPOT));
     assertAnsweredEverywhere();
   }
 

@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** A zone shows no older serial when it passes to another origin or epoch (P2). */
@@ -63,10 +65,12 @@ class OlderSerialTest {
     assertThat(newest).containsOnlyKeys("earth", "luna", "ceres", "tharsis");
   }
 
-  @Test
-  void anIslandThatHeldAReplicaGoesOnFromItsSerial() {
-    moveTo("luna");
-    assertThat(add("luna", FARM, 5, false)).isEqualTo(21);
+  /** Only Luna held a replica. */
+  @ParameterizedTest
+  @ValueSource(strings = {"luna", "vesta"})
+  void theNextOriginGoesOnFromTheLastOnesSerial(String taker) {
+    moveTo(taker);
+    assertThat(add(taker, FARM, 5, false)).isEqualTo(21);
     ask("tharsis");
     watch();
     assertThat(List.of("earth", "luna", "ceres", "tharsis")).allMatch(island -> !barred(island));
@@ -76,7 +80,7 @@ class OlderSerialTest {
   @Test
   void replicasMissUntilANewOriginHasPassedTheOldOnesSerial() {
     moveTo("vesta");
-    assertThat(add("vesta", FARM, 5, false)).isEqualTo(5);
+    assertThat(add("vesta", FARM, 5, true)).isEqualTo(5);
     watch();
     List.of("earth", "ceres", "tharsis").forEach(this::ask);
     watch();
@@ -102,7 +106,7 @@ class OlderSerialTest {
   @Test
   void anOrderToRewindFreesOneIslandAndAnswersItsTickets() {
     moveTo("vesta");
-    add("vesta", FARM, 5, false);
+    add("vesta", FARM, 5, true);
     watch();
     ask("ceres");
     assertThat(order("ceres", new Rewind(List.of(ZonePattern.of("earth."))))).isEmpty();

@@ -120,9 +120,13 @@ final class SideZones {
     String text =
         String.join("\n", soa(apex, serial), apex + " 300 IN NS ns.nowhere.", "")
             + String.join("\n", records);
-    byte[] copy = CopyCodec.encode(ZoneFiles.parse(text + "\n", apex.toString())).next();
-    order(site, new OwnZoneCommand.Add(apex, 1, 0, copy, true, World.DAY, false));
+    add(site, ZoneFiles.parse(text + "\n", apex.toString()));
     return false;
+  }
+
+  void add(Site site, Zone zone) {
+    byte[] copy = CopyCodec.encode(zone).next();
+    order(site, new OwnZoneCommand.Add(zone.apex(), 1, 0, copy, true, World.DAY, false));
   }
 
   /** Any island subscribes to the zone, or gives that up. */
@@ -201,14 +205,6 @@ final class SideZones {
         order(site, new Rewind(List.of(new ZonePattern(apex))));
       }
     }
-  }
-
-  /** Answers `moved-before-restore` at an island whose suffix has come back. */
-  void removeIfOutdated(Site site, Name apex) {
-    site.leader()
-        .filter(Machine::serves)
-        .filter(leader -> leader.gateway().island().suffixes().isOutdated(apex))
-        .ifPresent(leader -> order(leader, new OwnZoneCommand.Remove(apex), () -> {}));
   }
 
   /**

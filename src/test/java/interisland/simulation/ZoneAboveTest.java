@@ -159,7 +159,9 @@ class ZoneAboveTest {
   @Test
   void thatIslandRefusesWhatTheRootZoneLacksOrHasOnlyByAWildcard() {
     startWithMergedRoot();
-    update(List.of(RecordText.parse("*.earth. 60 IN A 10.0.0.9")));
+    update(
+        new Transaction(
+            Name.ROOT, List.of(), List.of(RecordText.parse("*.earth. 60 IN A 10.0.0.9"))));
     for (Name name : List.of(EARTH, CHILD, Name.of("absent." + CHILD), Name.of("any.earth."))) {
       assertThat(fetch("mars", name, Type.A).status()).as("%s", name).isEqualTo(Status.REFUSED);
     }

@@ -6,6 +6,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.node.gateway.Island;
@@ -48,13 +49,15 @@ final class DeedsStep implements Step {
     ArrayNode unlisted = tenures.putArray("unlisted");
     for (Name apex : onTheirWay(before)) {
       if (!old.island().equals(deeds.holder(apex))) {
-        unlisted.add(apex.toString());
+        unlisted.addPOJO(apex);
       } else if (old.zones().get(apex) == null) {
         awaited.put(apex.toString(), new byte[0]);
       }
     }
     if (fitsAsPatterns(before)) {
-      before.path("hiddenBeyond").forEach(settings.withArrayProperty("hidden")::add);
+      for (JsonNode apex : before.path("hiddenBeyond")) {
+        settings.withArrayProperty("hidden").addPOJO(new ZonePattern(name(apex)));
+      }
     }
     next.store().put(SETTINGS, Cbor.encode(settings));
 
@@ -83,7 +86,7 @@ final class DeedsStep implements Step {
             : before
                 .path("hiddenBeyond")
                 .valueStream()
-                .flatMap(apex -> Stream.ofNullable(deeds.of(Name.of(apex.asString()))))
+                .flatMap(apex -> Stream.ofNullable(deeds.of(name(apex))))
                 .map(Deed::suffix);
     Stream.concat(unheard, unnamed)
         .distinct()
@@ -96,10 +99,7 @@ final class DeedsStep implements Step {
         settings
             .path("claims")
             .valueStream()
-            .map(
-                claim ->
-                    Deed.first(
-                        Name.of(claim.path("suffix").asString()), claim.path("island").asString()))
+            .map(claim -> Deed.first(name(claim.path("suffix")), claim.path("island").asString()))
             .toList());
   }
 
@@ -120,6 +120,10 @@ final class DeedsStep implements Step {
   }
 
   private static Stream<Name> names(Stream<JsonNode> rows, String field) {
-    return rows.map(row -> Name.of(row.path(field).asString()));
+    return rows.map(row -> name(row.path(field)));
+  }
+
+  private static Name name(JsonNode stored) {
+    return Cbor.decode(Cbor.encode(stored), Name.class);
   }
 }

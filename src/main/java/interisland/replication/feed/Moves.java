@@ -99,12 +99,18 @@ final class Moves {
         && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
   }
 
-  /** Removes a ceded zone as soon as its new origin has it. Says whether the zone is such a one. */
+  /**
+   * Has an outdated zone removed as soon as its new origin lists it, or now if that origin is this
+   * island. Says whether the zone is outdated.
+   */
   boolean release(Name apex) {
-    if (ceded.contains(apex)) {
+    Zone zone = context.suffixes().isOutdated(apex) ? context.zone(apex) : null;
+    if (zone != null && isOurs(apex)) {
+      new OwnSerials(context.replica(), context.ledger()).end(zone);
+    } else if (zone != null) {
       registry.tenures.state.released.add(apex);
     }
-    return ceded.contains(apex);
+    return zone != null;
   }
 
   void replaced(Name apex) {

@@ -188,7 +188,9 @@ class MoveTest {
     Partials names = late.addPartials();
     Tickets tickets = late.replica.state.add(new Tickets(late.replica.state, late.ledger, names));
     tickets.found(new byte[32], 10);
-    move.begin();
+    move.sea.couriers.holdUp("luna", "hub");
+    move.sea.offer(FARM, "luna");
+    move.sea.run(1000);
     Requester host = new Requester(InetAddress.getLoopbackAddress(), "host");
     late.replica.await(
         desk(tickets, late.replica, late.replica.state.loop()).issue(host, HOST, Type.A, false));
