@@ -80,6 +80,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
 | [earlier-lives](earlier-lives.md) | an origin that is formed again, and what an adoption loses |
+| [resume](resume.md) | why a restored island starts closed, in place of finding its lost orders |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
 
@@ -97,6 +98,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [long-plans](long-plans.md) | reading a plan of 100,000 contacts |
 | [party-keys](party-keys.md) | keys between parties, with no handshake |
 | [directory](directory.md) | spreading parties, plans and keys |
+| [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
 ## The process
@@ -419,8 +421,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
 | `merged-into-a-catch-all` | partly fixed | [notes](bugs/merged-into-a-catch-all.md) |
 | `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
-| `hidden-fork-behind-older-hub` | open | [notes](bugs/hidden_forked_zone_stays_served.md) |
-| `hidden-moved-to-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
+| `hidden-fork-behind-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_forked_zone_stays_served.md) |
+| `hidden-moved-to-older-island` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `replace-on-an-even-island` | fixed | [notes](bugs/replace_by_latest_member_only_removes.md) |
 | `overruled_skip_empties_later_salvage` | fixed | [notes](bugs/overruled_skip_empties_later_salvage.md) |
 | `replace_on_grown_island_only_removes` | fixed | [notes](bugs/replace_on_grown_island_only_removes.md) |
@@ -433,7 +435,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `hidden-moved-without-export` | fixed | [notes](bugs/hidden-moved-without-export.md) |
 | `secondary-after-a-chosen-serial` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `zone-number-given-out-twice` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
-| `full-relay-of-0.3` | open | [notes](bugs/ways-that-are-not-left.md) |
+| `full-relay-of-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/ways-that-are-not-left.md) |
 | `replies-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `shared-messages-on-a-thin-link` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
@@ -441,7 +443,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
-| `hide-unheard-after-restore` | open; no fix is known | [notes](bugs/restore_publishes_hidden_zone.md) |
+| `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
 | `expired_first_answer_is_fresh` | fixed | [notes](bugs/expired_first_answer_is_fresh.md) |
 | `fast_origin_clock_freshens_followed_zone` | fixed | [notes](bugs/fast_origin_clock_freshens_followed_zone.md) |
@@ -494,7 +496,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `first_burst_costs_round_trip` | fixed | [notes](bugs/first_burst_costs_round_trip.md) |
 | `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
-| `hide_known_only_to_a_stopped_gateway` | open; a fix failed | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
+| `hide_known_only_to_a_stopped_gateway` | fixed by [resume](resume.md) | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
@@ -522,11 +524,11 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
-| `witness-behind-a-hub` | fixed, but for witnesses at 0.3 | [notes](bugs/witness-behind-a-hub.md) |
+| `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hubs-copy-over-a-fork` | open; a fix failed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
-| `return-to-an-older-hub` | open | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
+| `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
 | `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
@@ -552,20 +554,20 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `first_miss_at_restored_island_bars_one_way_link` | fixed | [notes](bugs/first_miss_at_restored_island_bars_one_way_link.md) |
 | `capped_leap_at_primary_remove_repeats_serials` | fixed | [notes](bugs/capped_leap_at_primary_remove_repeats_serials.md) |
 | `primary_removed_and_added_is_never_followed` | open; a fix was undone | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
-| `forgotten_zone_is_dropped_behind_old_hub` | open; a fix failed | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
-| `older-witness-behind-a-hub` | open | [notes](bugs/witness-behind-a-hub.md) |
-| `witness-without-the-feed` | open | [notes](bugs/witness-behind-a-hub.md) |
+| `forgotten_zone_is_dropped_behind_old_hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
+| `older-witness-behind-a-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/witness-behind-a-hub.md) |
+| `witness-without-the-feed` | fixed by [resume](resume.md) | [notes](bugs/witness-behind-a-hub.md) |
 | `formed-with-a-vacant-suffix` | open | [notes](bugs/hidden-moved-unheard.md) |
 | `salvage-ignores-manifest-copy` | open | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
-| `hidden-moved-from-older-island` | open | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
+| `hidden-moved-from-older-island` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `restored-before-an-untold-move` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
-| `corrected-clock-of-older-origin` | open | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
+| `corrected-clock-of-older-origin` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `refusal-of-a-grown-name-lapses` | open | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | `old_backup_is_not_compared_whole` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
 | `ended-plan-over-one-way-links` | open | [notes](bugs/ended-plan-and-no-traffic.md) |
-| `wiped-relay-of-0.3` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `wiped-relay-of-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `wiped-relay-behind-an-agent` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
-| `replay-after-a-restore-by-0.3` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
+| `replay-after-a-restore-by-0.3` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `slow-clocks-set-right` | open | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `order-about-every-zone` | open | [notes](bugs/k73-first-copy-in-one-step.md) |
 | `rewind-skips-the-comparison` | open | [notes](bugs/old_backup_is_not_compared_whole.md) |
@@ -623,7 +625,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K9. An operator runs `vouch` on an older copy of a data folder. Acknowledged updates can be lost, and the zones' history can fork. `vouch --accept-loss` can lose the tickets of the last seconds. | fixed | [notes](bugs/k09-vouch-for-an-old-folder.md) |
 | K10. `zone load` is given a file with a newer serial that lacks later dynamic updates. Those acknowledged updates are deleted, and the order is not logged. | fixed: `load_of_edited_file_deletes_updates` |  |
 | K11. A zone is moved with an export taken before the old origin stopped taking updates. The updates since that export are lost when the old zone is removed, unless the operator loads a last export. | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
-| K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | partly fixed | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
+| K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | fixed by [resume](resume.md) | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
 | K13. A hub is lost before its report of a new subscriber has left (up to 30 s), or it or its upstream runs version 0.2. The origin may lack that island's history and sends a full copy, so serials are skipped with no operator's order. | fixed: `hub_lost_before_its_report_skips_serials` |  |
 | K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | open; no fix is known | [notes](bugs/k14-hub-gives-up-zone.md) |
 | K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
@@ -633,7 +635,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K19. An outside resolver denies every fetched type of a name that has a record of some other type. The gateway answers NXDOMAIN for that other type too. | fixed | [notes](bugs/k19-unfetched-type-is-denied.md) |
 | K20. During a zone's move, an island hears of the old origin's `zone remove` before it hears of the new suffix, or the suffix is handed over in two orders. Clients get NXDOMAIN from the zone above for names that exist. | fixed: `zone_above_denies_moving_zone`, `suffix_moved_in_two_orders_is_denied` |  |
 | K21. A resolver's zone moves to an island that has never shown it. Its serial starts again at 1, and islands that showed a later one raise `older-serial` and withhold it until `rewind`, which shows the older serial. | fixed: `moved_resolver_zone_starts_serial_again` |  |
-| K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | partly fixed |  |
+| K22. An island that has lost its records is formed without `--rebuilt`. It serves its zone files' old serials and contents, and says that it is healthy, until it hears an island that knew it. It finds out only if it was formed in format 3, and only once. | fixed by [resume](resume.md) |  |
 | K23. A restore or rebuilding leaps the serials by too little, as after over 100 updates a second, a serial raised by hand, a backup from before another restore, or a second rebuilding. Clients see an older serial. | partly fixed | [notes](bugs/k23-zone-outruns-the-leap.md) |
 | K24. A signed zone is restored. Its serial cannot leap, so clients may see an older serial until the operator loads a newly signed file. | fixed: `restored_signed_zone_shows_older_serial` |  |
 | K25. An island is restored, and its primary or origin has gone back in time too, or the origin's clock is far ahead. Clients can see an older serial than before. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |

@@ -34,8 +34,8 @@ final class Trial {
   private static final int STORY_ODDS = 4;
 
   /**
-   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, and three to an
-   * {@link Absence}.
+   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an
+   * {@link Absence}, and two to a {@link Shuffle}.
    */
   private static final int EXTREMES_EVERY = 25;
 
@@ -78,6 +78,9 @@ final class Trial {
       its.awaitsResume = () -> resumption.isAwaited(site);
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
+      if (seed % 4 == 1) {
+        Reloading.begin(site);
+      }
     }
     // The stories have a generator of their own, so a seed that draws none is not changed by them.
     sideZones = new SideZones(this, new SplittableRandom(seed).split());
@@ -144,6 +147,7 @@ final class Trial {
         case 5 -> new Extremes(this).hotWildcard();
         case 6, 7 -> new Blackout(this).play();
         case 8, 9, 10 -> new Absence(this).play();
+        case 11, 12 -> new Shuffle(this, sideZones).play();
         default -> {}
       }
       new Convergence(this).await(() -> {});
