@@ -34,8 +34,8 @@ final class Trial {
   private static final int STORY_ODDS = 4;
 
   /**
-   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an
-   * {@link Absence}, and two to a {@link Shuffle}.
+   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
+   * Absence}, and two to a {@link Shuffle}.
    */
   private static final int EXTREMES_EVERY = 25;
 

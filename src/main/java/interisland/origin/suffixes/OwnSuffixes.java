@@ -11,7 +11,6 @@ import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.origin.serial.OwnSerials;
 import interisland.zone.Head;
 import interisland.zone.Zone;

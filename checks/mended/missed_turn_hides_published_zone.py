@@ -2,9 +2,8 @@
 With Titan cut off, the suffix goes to Titan and on to Io. Io hears every move by itself. Titan's
 link returns, and Io adds Luna's export of the zone.
 Fault: Io hides the zone on the order that Luna had withdrawn. `zone add` says so; no alarm does.
-Right: the zone stays public, as its last island had published it. It does so in 4801db56.
-Promise: O4. Cause: Titan never heard of its turn, so Trails still has Earth, and its answer names
-it. Io asks Earth, though Luna had heard Earth and overruled it.
+Right: the zone stays public, as its last island had published it.
+Promise: O4.
 With --control Titan is not cut off. Run from the root of a checkout. Exits 1 while the fault is
 there."""
 import subprocess

@@ -1,9 +1,8 @@
 """Input: Earth is 600 s from Mars and Io, and has never exchanged a message with Io. Mars gives
 lab.earth. to Io, which adds a new public zone under it. Nothing is hidden.
 Fault: the zone misses at Mars for two round trips, 2,400 s.
-Right: one round trip, as the fix's cost says, and as in 4801db56.
-Promise: O4. Cause: Vetting.pursued asks only once Earth's format is known, which takes a round trip
-of its own, and Earth no longer answers unasked.
+Right: one round trip, in which Earth hears the offer and its deed comes back.
+Promise: O4.
 With --control an earlier move has shown the formats. Run from the root of a checkout. Exits 1 while
 the fault is there."""
 import subprocess
@@ -63,8 +62,11 @@ with scratch() as f:
         for _ in range(6):
             skip(650)
         give(*earlier, "lab.earth.")
-        order("io", "zone", "add", write_zone(f, ZONE, "db A 10.0.0.5"))
         trips = 0
+        while trips < 8 and "lab.earth. (offered)" in order("io", "party", "list"):
+            skip(620)
+            trips += 1
+        order("io", "zone", "add", write_zone(f, ZONE, "db A 10.0.0.5"))
         while trips < 8 and not at_mars():
             skip(620)
             trips += 1

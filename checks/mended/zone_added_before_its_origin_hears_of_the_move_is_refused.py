@@ -3,8 +3,7 @@ takes the suffix lab.earth. A heartbeat of Earth arrives. Earth, which has not h
 then adds the zone lab.earth. The link returns, and Earth raises `zone-moved`.
 Fault: Mars refuses www.lab.earth. and gives no ticket, though Earth's list names the zone.
 Right: the name misses and gets a ticket, until Mars has the zone.
-Promise: T8 and O4. Cause: Successions.isUnheard ends the wait at a list that is as new as the move,
-though its origin did not know of the move. The loss is dropped, and no later list brings it back.
+Promise: T8 and O4.
 With --control Earth adds the zone before that heartbeat. Run from the root of a checkout.
 Exits 1 while the fault is there."""
 

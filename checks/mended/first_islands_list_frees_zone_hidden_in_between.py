@@ -1,8 +1,8 @@
 """Input: vault.lab.earth. is public at Earth. With Io cut off, its suffix moves to Luna, which hides the zone and adds a record, and then to Io.
 Earth hears each move by itself. Io's link returns while Earth and Luna are out of reach, and Io adds the zone from a file of its own. Then Earth is heard.
 Fault: Io publishes the zone at once, as Earth's old list has it. It stays published after Earth has named Luna, until Luna is heard.
-Right: It is held back until Luna has answered, as it is at an island that heard both moves.
-Promises: G13, O4. Cause: Vetting.wasPublic trusts the list of an island that has yet to say who came next, and Vetting.gained holds no zone that is listed.
+Right: It stays hidden.
+Promises: G13, O4.
 With --control Io is not cut off. Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
 
@@ -64,12 +64,12 @@ with scratch() as f:
             lab.run("link", "down", "io", "mars")
         give("lab.earth.", "luna")
         order("luna", "hide", VAULT)
-        order("luna", "zone", "add", write_zone(f, VAULT, SECRET, serial=3))
+        order("luna", "zone", "add", write_zone(f, VAULT, SECRET, serial=3), "--force")
+        give("lab.earth.", "io")  # Luna must hear this, and sign
         lab.run("link", "down", "luna", "mars")
-        give("lab.earth.", "io")
         lab.run("link", "down", "earth", "mars")
         reconnect_io("lab.earth.")
-        order("io", "zone", "add", write_zone(f, VAULT, SECRET, serial=5))
+        order("io", "zone", "add", write_zone(f, VAULT, SECRET, serial=5), "--force")
         first = leaks()
         lab.run("link", "up", "earth", "mars")
         lab.run("skip", "--to", 18000)
