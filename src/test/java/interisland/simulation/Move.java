@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -200,7 +201,12 @@ final class Move implements Story {
   private Optional<Runnable> stepAt(Site site, Island island) {
     boolean holds = site.name().equals(island.directory().federation().holder(apex));
     if (island.suffixes().isOutdated(apex)) {
-      return Optional.of(() -> zones.order(site, new FeedCommand.Release(apex)));
+      // Only a restore can bring a suffix back without its zone.
+      boolean forced = holds && !island.feeds().isAwaited(apex) && zones.hasRestored();
+      return Optional.of(
+          () ->
+              zones.order(
+                  site, forced ? new OwnZoneCommand.Remove(apex) : new FeedCommand.Release(apex)));
     }
     if (!holds || !site.equals(target)) {
       return Optional.empty();

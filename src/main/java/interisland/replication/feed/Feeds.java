@@ -224,11 +224,16 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.isElsewhere(name);
   }
 
-  /** Whether a name's suffix has moved, and the island that now holds it has sent no list yet. */
-  public boolean awaitsFirstList(Name name) {
+  /**
+   * Whether the name's suffix has moved, and its holder may not have had the deed at this time of
+   * its own: it has sent no list yet, or a later one.
+   */
+  public boolean mayPrecedeDeed(Name name, long time) {
     Deed deed = registry().tenures.deeds().of(name);
     Feed feed = deed == null ? null : registry().feeds.get(deed.holder());
-    return deed != null && deed.since() > 0 && (feed == null || !feed.listed());
+    return deed != null
+        && deed.since() > 0
+        && (feed == null || !feed.listed() || time <= feed.state.beat.time());
   }
 
   /** Whether a zone has come here with its suffix, and has been neither added nor given up. */

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
@@ -105,7 +106,13 @@ final class Moves {
    */
   boolean release(Name apex) {
     Zone zone = context.suffixes().isOutdated(apex) ? context.zone(apex) : null;
-    if (zone != null && isOurs(apex)) {
+    if (zone != null && isOurs(apex) && !isSuperseded(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("the suffix of %s has come back without that zone, so this may be its only copy."
+                  + " `zone export` it if you need it, and then remove it with --force")
+              .formatted(apex));
+    } else if (zone != null && isOurs(apex)) {
       new OwnSerials(context.replica(), context.ledger()).end(zone);
     } else if (zone != null) {
       registry.tenures.state.released.add(apex);

@@ -227,7 +227,8 @@ final class ReplyReader {
       }
     }
     for (Name name : reply.homeless()) {
-      settle(origin, name, hasMoved(origin, name) ? Arrival.OTHER : Arrival.NO_ZONE);
+      boolean outdated = hasMoved(origin, name) || lists.mayPrecedeDeed(name, reply.time());
+      settle(origin, name, outdated ? Arrival.OTHER : Arrival.NO_ZONE);
     }
     if (reply.current()) {
       confirm(origin, confirmedAt);
@@ -281,18 +282,11 @@ final class ReplyReader {
     return claim != null && claim.island().equals(origin.island);
   }
 
-  /**
-   * Whether a name that was asked of this origin would now be asked of another island, or the
-   * origin may not have heard yet that it holds the name.
-   */
+  /** Whether a name that was asked of this origin would not be asked of it now. */
   private boolean hasMoved(Origin origin, Name name) {
     Zones zones = replica.zones().snapshot();
-    Claim claim = zones.claim(name);
-    return Misses.isAwaited(zones, name)
-        || lists.awaitsFirstList(name)
-        || (claim != null
-            && !claim.island().equals(origin.island)
-            && !origin.island.equals(Misses.islandOf(zones, name)));
+    String island = Misses.islandOf(zones, name);
+    return Misses.isAwaited(zones, name) || (island != null && !island.equals(origin.island));
   }
 
   /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */

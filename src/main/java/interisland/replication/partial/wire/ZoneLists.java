@@ -61,8 +61,11 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether a name's suffix has moved, and the island that now holds it has sent no list yet. */
-  default boolean awaitsFirstList(Name name) {
+  /**
+   * Whether the name's suffix has moved, and its holder may not have had the deed at this time of
+   * its own: it has sent no list yet, or a later one.
+   */
+  default boolean mayPrecedeDeed(Name name, long time) {
     return false;
   }
 
@@ -89,8 +92,8 @@ public interface ZoneLists {
       }
 
       @Override
-      public boolean awaitsFirstList(Name name) {
-        return feeds.awaitsFirstList(name);
+      public boolean mayPrecedeDeed(Name name, long time) {
+        return feeds.mayPrecedeDeed(name, time);
       }
 
       @Override
