@@ -227,7 +227,7 @@ final class Move implements Story {
 
   private void open(Site site) {
     if (secrets.repeatAt(site)) {
-      secrets.open(site);
+      zones.order(site, new FeedCommand.Open(List.of(apex)));
     }
   }
 

@@ -26,8 +26,6 @@ final class MovedSecrets {
   private final List<ZonePattern> patterns;
   private final Set<Rr> secrets = new HashSet<>();
 
-  private final Set<List<Object>> opened = new HashSet<>();
-
   /** Whether an order to hide was acknowledged, and none to publish can have followed it. */
   private boolean hidden;
 
@@ -54,7 +52,7 @@ final class MovedSecrets {
                     () -> hidden |= before == ordersToPublish));
   }
 
-  /** Withdraws the pattern, or opens the suffix if that is closed. */
+  /** Withdraws the pattern. */
   void publish(Site holder) {
     zones
         .desk(holder)
@@ -67,25 +65,6 @@ final class MovedSecrets {
               zones.order(
                   through, new FeedCommand.Publish(patterns), () -> unansweredOrdersToPublish--);
             });
-  }
-
-  /**
-   * Opens a closed suffix, and leaves the zone hidden. The same order withdraws the pattern if it
-   * is given again, so only the first for each deed is known not to.
-   */
-  void open(Site holder) {
-    Machine through = zones.desk(holder).orElse(null);
-    if (through == null) {
-      return;
-    }
-    Island island = through.gateway().island();
-    Deed deed = island.directory().federation().deeds().of(apex);
-    if (opened.add(List.of(holder, island.state().epoch(), requireNonNull(deed)))) {
-      unansweredOrdersToPublish++;
-      zones.order(through, new FeedCommand.Publish(patterns), () -> unansweredOrdersToPublish--);
-    } else if (zones.random.nextInt(8) == 0) {
-      publish(holder);
-    }
   }
 
   boolean isHiddenAt(Site site) {

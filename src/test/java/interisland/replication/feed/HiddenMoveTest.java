@@ -245,7 +245,7 @@ class HiddenMoveTest {
     assertThat(List.of(atMars(VAULT), atMars(OPEN))).containsOnly(Status.MISS);
     assertThat(holder.alarms()).anyMatch(alarm -> alarm.startsWith("suffix-closed"));
     hide(holder, VAULT);
-    holder.order(new FeedCommand.Publish(Archipelago.patterns(SUFFIX)));
+    holder.order(new FeedCommand.Open(List.of(Name.of(SUFFIX))));
     requireOnlyTheOpenZoneLeaves(holder);
   }
 
