@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.origin.zones.OwnZoneCommand;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -11,6 +10,7 @@ import interisland.external.resolver.OutsideCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.gateway.Island;
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.FeedCommand;
 import interisland.zone.Zone;
 import java.util.ArrayList;

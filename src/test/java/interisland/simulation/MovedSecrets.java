@@ -1,12 +1,8 @@
 package interisland.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.federation.Deed;
-import interisland.node.gateway.Island;
 import interisland.replication.feed.FeedCommand;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
