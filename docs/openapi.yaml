@@ -193,6 +193,7 @@ paths:
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
         - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
@@ -283,7 +284,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Remove a zone that has moved, though it took updates after its last export."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Remove a zone that has moved away now, before its new island lists it."}
       responses:
         "200":
           description: Done.
@@ -294,6 +295,8 @@ paths:
                 properties:
                   zone: {type: string}
                   serial: {type: integer}
+                  kept: {type: boolean, description: "The zone has moved away, and stays until its new island lists it."}
+                  given_up: {type: boolean, description: "The zone was only awaited here, so it has no serial."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/history:
     get:
@@ -1111,6 +1114,7 @@ components:
         parties: {type: array, items: {$ref: "#/components/schemas/Party"}}
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}}
         versions: {type: object}
+        titles: {type: array, items: {type: object}, description: "The deed and the open offers of each suffix that was ever offered. Left out if there are none."}
     Party:
       description: "kind is ISLAND, RELAY or AGENT."
       type: object

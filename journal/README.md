@@ -79,6 +79,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [applying-a-backlog](applying-a-backlog.md) | applying 3 million edits faster |
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
+| [deeds](deeds.md) | letting only its holder give a suffix away |
 | [earlier-lives](earlier-lives.md) | an origin that is formed again, and what an adoption loses |
 | [resume](resume.md) | why a restored island starts closed, in place of finding its lost orders |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
@@ -419,8 +420,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `preload-in-forgotten-zone-is-dropped` | fixed | [notes](bugs/preload-in-forgotten-zone-is-dropped.md) |
 | `full-disk-test-assumed-equal-nodes` | fixed | [notes](bugs/full-disk-test-assumed-equal-nodes.md) |
 | `primary-back-between-checks` | partly fixed | [notes](bugs/primary-back-between-checks.md) |
-| `merged-into-a-catch-all` | partly fixed | [notes](bugs/merged-into-a-catch-all.md) |
-| `removed-before-the-move` | open; no fix is known | [notes](bugs/removed-before-the-move.md) |
+| `merged-into-a-catch-all` | fixed by [deeds](deeds.md) | [notes](bugs/merged-into-a-catch-all.md) |
+| `removed-before-the-move` | [cannot be told from a removal](deeds.md#what-stays) | [notes](bugs/removed-before-the-move.md) |
 | `hidden-fork-behind-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_forked_zone_stays_served.md) |
 | `hidden-moved-to-older-island` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
 | `replace-on-an-even-island` | fixed | [notes](bugs/replace_by_latest_member_only_removes.md) |
@@ -429,7 +430,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `service_cannot_note_its_epoch` | fixed | [notes](bugs/service_cannot_note_its_epoch.md) |
 | `upgrade-test-read-an-ended-alarm` | fixed | [notes](bugs/upgrade-test-read-an-ended-alarm.md) |
 | `reminder_is_resent_to_dead_neighbour` | fixed | [notes](bugs/reminder_is_resent_to_dead_neighbour.md) |
-| `hidden-moved-unheard` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
+| `hidden-moved-unheard` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
 | `ended-plan-and-no-traffic` | open | [notes](bugs/ended-plan-and-no-traffic.md) |
 | `trial-restore-met-first` | open | [notes](bugs/trial-restore-met-first.md) |
 | `hidden-moved-without-export` | fixed | [notes](bugs/hidden-moved-without-export.md) |
@@ -441,7 +442,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `daily-gap-of-a-hub` | open | [notes](bugs/ways-that-are-not-left.md) |
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | partly fixed | [notes](bugs/zone-number-given-out-twice.md) |
-| `hidden-moved-to-a-new-island` | partly fixed | [notes](bugs/hidden-moved-unheard.md) |
+| `hidden-moved-to-a-new-island` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
 | `fast-clock-in-unplanned-cut` | open; two fixes failed | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
@@ -473,7 +474,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `dispute_in_one_slice_hides_wrong_ticket` | fixed | [notes](bugs/dispute_in_one_slice_hides_wrong_ticket.md) |
 | `copy_replaces_forked_partial_unseen` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `later-copy-over-a-fork` | partly fixed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
-| `first_name_under_suffix_is_refused_after_its_update` | open: `merged-into-a-catch-all` | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
+| `first_name_under_suffix_is_refused_after_its_update` | fixed by [deeds](deeds.md) | [notes](bugs/first_name_under_suffix_is_refused_after_its_update.md) |
 | `override_of_outside_name_leaks_by_resolver` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `ended_pin_blocks_name_on_own_island` | fixed | [notes](bugs/override_of_outside_name_leaks_by_resolver.md) |
 | `localhost_soa_is_taken_for_override` | fixed | [notes](bugs/localhost_soa_is_taken_for_override.md) |
@@ -502,7 +503,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondaries-share-an-address-past-the-leap` | open | [notes](bugs/secondary-before-a-neighbour.md) |
 | `restored-partial-of-a-moved-zone` | fixed | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
-| `two-moves-heard-as-one` | partly fixed | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
+| `two-moves-heard-as-one` | fixed by [deeds](deeds.md) | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
 | `returning_gateway_counts_outage_twice` | fixed | [notes](bugs/returning_gateway_counts_outage_twice.md) |
 | `alias_moved_in_busy_zone_misses` | fixed | [notes](bugs/alias_moved_in_busy_zone_misses.md) |
 | `name_used_in_blackout_is_dropped` | fixed | [notes](bugs/name_used_in_blackout_is_dropped.md) |
@@ -523,14 +524,14 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
-| `early-question-waits-an-hour` | open | [notes](bugs/early-question-waits-an-hour.md) |
+| `early-question-waits-an-hour` | fixed by [deeds](deeds.md) | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
 | `hubs-copy-over-a-fork` | open; a fix failed | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
-| `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
+| `move-unheard-after-restore` | fixed by [deeds](deeds.md) | [notes](bugs/restored_old_origin_shows_older_serial.md) |
 | `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
 | `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
@@ -545,7 +546,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `answered_ticket_stays_refused_after_name_shrinks` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
 | `use_takes_back_names_drop` | fixed | [notes](bugs/use_takes_back_names_drop.md) |
 | `answered_ticket_stays_refused_after_no_room` | fixed | [notes](bugs/answered_ticket_stays_refused_after_name_shrinks.md) |
-| `undone_move_after_restore_shows_older_serial` | partly fixed | [notes](bugs/undone_move_after_restore_shows_older_serial.md) |
+| `undone_move_after_restore_shows_older_serial` | fixed by [deeds](deeds.md) | [notes](bugs/undone_move_after_restore_shows_older_serial.md) |
 | `witness_behind_hub_loses_note_in_two_restores` | fixed | [notes](bugs/witness_behind_hub_loses_note_in_two_restores.md) |
 | `load_undoes_update_after_restore_by_0_3` | fixed | [notes](bugs/load_undoes_update_after_restore_by_0_3.md) |
 | `nsd_hangs_up_at_the_wrap` | fixed | [notes](bugs/nsd_hangs_up_at_the_wrap.md) |
@@ -557,10 +558,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `forgotten_zone_is_dropped_behind_old_hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/forgotten_zone_is_dropped_behind_old_hub.md) |
 | `older-witness-behind-a-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/witness-behind-a-hub.md) |
 | `witness-without-the-feed` | fixed by [resume](resume.md) | [notes](bugs/witness-behind-a-hub.md) |
-| `formed-with-a-vacant-suffix` | open | [notes](bugs/hidden-moved-unheard.md) |
+| `formed-with-a-vacant-suffix` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
 | `salvage-ignores-manifest-copy` | open | [notes](bugs/bad_manifest_loses_lone_gateway.md) |
 | `hidden-moved-from-older-island` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/hidden_zone_removed_before_move_is_published.md) |
-| `restored-before-an-untold-move` | open | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
+| `restored-before-an-untold-move` | fixed by [deeds](deeds.md) | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `corrected-clock-of-older-origin` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `refusal-of-a-grown-name-lapses` | open | [notes](bugs/grown_name_leaves_ticket_unreadable.md) |
 | `old_backup_is_not_compared_whole` | fixed | [notes](bugs/old_backup_is_not_compared_whole.md) |
@@ -586,12 +587,12 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `leap_waits_though_a_later_serial_was_told` | gone with the fix that caused it | [notes](bugs/primary_removed_and_added_is_never_followed.md) |
 | `lapsed-zone-names-the-wrong-cause` | fixed | [notes](bugs/lapsed-zone-names-the-wrong-cause.md) |
 | `many-zones-forgotten-behind-a-hub` | open | [notes](bugs/zone-number-given-out-twice.md) |
-| `move_of_unheard_zone_refuses_tickets` | partly fixed | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
-| `unheard-zone-under-a-zone` | open | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
+| `move_of_unheard_zone_refuses_tickets` | fixed by [deeds](deeds.md) | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
+| `unheard-zone-under-a-zone` | fixed by [deeds](deeds.md) | [notes](bugs/move_of_unheard_zone_refuses_tickets.md) |
 | `signed_zone_refuses_the_load_that_its_restore_asks_for` | fixed | [notes](bugs/signed_zone_refuses_the_load_that_its_restore_asks_for.md) |
 | `heir_that_never_heard_breaks_the_chain` | fixed | [notes](bugs/heir_that_never_heard_breaks_the_chain.md) |
 | `narrowed_suffix_forgets_island_in_between` | fixed | [notes](bugs/narrowed_suffix_forgets_island_in_between.md) |
-| `first_islands_list_frees_zone_hidden_in_between` | open; a fix failed | [notes](bugs/first_islands_list_frees_zone_hidden_in_between.md) |
+| `first_islands_list_frees_zone_hidden_in_between` | fixed by [deeds](deeds.md) | [notes](bugs/first_islands_list_frees_zone_hidden_in_between.md) |
 | `disputed-zone-above-raises-no-alarm` | open | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
 | `removal_after_deep_rollback_stays_served` | open | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
 | `first_miss_in_a_move_floods_heartbeats` | fixed | [notes](bugs/first_miss_in_a_move_floods_heartbeats.md) |
@@ -602,12 +603,12 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `refused_confirm_is_denied` | fixed | [notes](bugs/refused-confirm-is-denied.md) |
 | `confirmed_ds_of_new_zone_is_denied` | fixed | [notes](bugs/confirmed-ds-of-new-zone-is-denied.md) |
 | `renewal_after_restore_lets_older_file_delete_updates` | fixed | [notes](bugs/renewal_after_restore_lets_older_file_delete_updates.md) |
-| `missed_turn_hides_published_zone` | open | [notes](bugs/missed_turn_hides_published_zone.md) |
-| `move_over_one_way_link_waits_for_good` | open | [notes](bugs/move_over_one_way_link_waits_for_good.md) |
-| `first_move_waits_two_round_trips` | open | [notes](bugs/first_move_waits_two_round_trips.md) |
+| `missed_turn_hides_published_zone` | fixed by [deeds](deeds.md) | [notes](bugs/missed_turn_hides_published_zone.md) |
+| `move_over_one_way_link_waits_for_good` | fixed by [deeds](deeds.md) | [notes](bugs/move_over_one_way_link_waits_for_good.md) |
+| `first_move_waits_two_round_trips` | fixed by [deeds](deeds.md) | [notes](bugs/first_move_waits_two_round_trips.md) |
 | `stale_answer_frees_hidden_zone` | fixed | [notes](bugs/stale_answer_frees_hidden_zone.md) |
 | `move_with_the_root_refuses_unheard_zone` | fixed | [notes](bugs/move_with_the_root_refuses_unheard_zone.md) |
-| `zone_added_before_its_origin_hears_of_the_move_is_refused` | open; a fix failed | [notes](bugs/zone_added_before_its_origin_hears_of_the_move_is_refused.md) |
+| `zone_added_before_its_origin_hears_of_the_move_is_refused` | fixed by [deeds](deeds.md) | [notes](bugs/zone_added_before_its_origin_hears_of_the_move_is_refused.md) |
 | `model_rejects_leap_past_a_lost_epoch` | the check was wrong | [notes](bugs/model_rejects_leap_past_a_lost_epoch.md) |
 | `removed_zone_stays_ceded_and_members_differ` | fixed | [notes](bugs/removed_zone_stays_ceded_and_members_differ.md) |
 | `load_after_upgrade_forgets_earlier_updates` | fixed | [notes](bugs/first-load-forgets-earlier-updates.md) |

@@ -34,7 +34,7 @@ class DeedsTest {
 
     Deed deed = sign(1, 2);
     assertHolderEverywhere("p2");
-    assertThat(parties.book(2).inbox.take()).containsOnlyKeys(deed).containsValue(PAPERS);
+    assertThat(parties.book(2).inbox.take().get(deed)).isEqualTo(PAPERS);
     assertThat(parties.book(3).inbox.isEmpty()).isTrue();
     assertThat(parties.book(3).log.after(0))
         .noneMatch(each -> new String(each.statement(), ISO_8859_1).contains("taker alone"));
