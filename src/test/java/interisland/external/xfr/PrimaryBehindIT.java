@@ -81,6 +81,7 @@ class PrimaryBehindIT {
       assertThat(earth(lab, "lookup", "--ticket", ticket, "--wait", "--timeout=90").ok())
           .contains("serial 30");
       awaitSerial(lab, "tharsis-1", 30);
+      earth(lab, "backup", backup, "--supersede").ok();
       eventually(() -> assertThat(lab.command("status").ok()).doesNotContain("ALARM"));
     }
   }

@@ -268,7 +268,7 @@ public final class Subscriptions implements Ledger.Listener {
 
   /** Whether requests for its names must wait, after a restore or a new founding. */
   boolean isHeldBack(Zone zone) {
-    return SerialGuard.isHeldBack(replica.island(), zone);
+    return zone.info().unsound() || SerialGuard.isHeldBack(replica.island(), zone);
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */
