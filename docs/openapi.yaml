@@ -296,6 +296,7 @@ paths:
                   zone: {type: string}
                   serial: {type: integer}
                   kept: {type: boolean, description: "The zone has moved away, and stays until its new island lists it."}
+                  gone: {type: boolean, description: "The zone has moved away, and had gone from here already."}
                   given_up: {type: boolean, description: "The zone was only awaited here, so it has no serial."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/history:

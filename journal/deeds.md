@@ -56,7 +56,8 @@ The part is sent only when it changes. A converted list has none, keeps its sign
 | Drop it when the taker lists the zone | The taker may have forced another file. |
 | Refuse `zone remove` until the taker lists it | An operator who removes straight after the addition fails for a light time, and a hidden zone is never listed. |
 | Allow the removal after an export, as before | An export is no evidence that the file arrived. |
-| `zone remove` takes effect when the taker lists the zone | Chosen. A hidden zone needs `--force`. |
+| `zone remove` takes effect when the taker lists the zone | Built first, in `Let only a suffix's holder give it away`. `zone_that_moves_back_serves_old_records_for_good` failed on it: the giver's own hosts missed the zone until an operator got round to the removal. A hidden zone also needed `--force`. It stays as the way out. |
+| The taker sends a receipt for the very version, and the giver drops its copy unasked | Chosen. It is one control message, works for hidden zones, and saves a step. A forced file gets no receipt. |
 
 A suffix that comes back with the very digest of the frozen copy revives it, so calling a move off takes one order. A suffix that nobody is to have stays with its holder.
 The alternative, a deed to nobody, refused tickets between two orders and lost the patterns.
@@ -86,7 +87,7 @@ An operator who resumes a suffix that had left gets a second holder, until that 
 ## The cost
 
 - A move waits for the old island. Where the authority is another island, the deed comes one round trip after the order.
-- The old island's own hosts miss the zone from the deed until the removal. They used to get the old copy.
+- The old island's own hosts miss the zone during the move, as all others do. They used to get the old copy.
 - An earlier export can no longer be added ahead without `--force`.
 - Each move leaves a statement of at least 1 KiB in every party's log.
 - The new classes are about as long as those that went. The gain is that none of them guesses.

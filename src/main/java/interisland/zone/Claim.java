@@ -7,7 +7,7 @@ public record Claim(Name suffix, String island, State state) {
   /** The island of awaited names whose holder was removed. */
   public static final String NOBODY = "";
 
-  /** What becomes of a name that no known zone under the suffix has. They are saved by number. */
+  /** What becomes of a name that no known zone under the suffix has. */
   public enum State {
     /** We do not have that island's zone list, so the name misses and is asked of it. */
     UNLISTED,

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
 record Origins(List<Claim> claims, Map<String, Long> confirmations) {
-  private static final Claim.State[] STATES = Claim.State.values();
+  /** In the order of their stored codes. */
+  private static final List<Claim.State> STATES = List.of(Claim.State.UNLISTED, Claim.State.LISTED, Claim.State.AWAITED, Claim.State.MERGED);
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());
@@ -22,7 +23,7 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
     for (long left = in.varint(); left > 0; left--) {
       Name suffix = Name.fromWire(in.sized());
       String island = in.text();
-      origins.claims.add(new Claim(suffix, island, STATES[in.count(STATES.length - 1)]));
+      origins.claims.add(new Claim(suffix, island, STATES.get(in.count(STATES.size() - 1))));
     }
     for (long left = in.varint(); left > 0; left--) {
       origins.confirmations.put(in.text(), in.u64());
@@ -33,7 +34,7 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   ByteWriter write(ByteWriter out) {
     out.varint(claims.size());
     for (Claim claim : claims) {
-      out.sized(claim.suffix().wire()).text(claim.island()).varint(claim.state().ordinal());
+      out.sized(claim.suffix().wire()).text(claim.island()).varint(STATES.indexOf(claim.state()));
     }
     out.varint(confirmations.size());
     new TreeMap<>(confirmations).forEach((origin, time) -> out.text(origin).u64(time));

@@ -240,7 +240,8 @@ final class Move implements Story {
             .filter(zone -> awaited && isPromised(taker, zone))
             .findFirst();
     if (export.isPresent()) {
-      zones.add(target, export.get());
+      // `zone add` keeps the serial too, unless a later one may have been shown.
+      zones.add(target, export.get(), !zones.hasRestored());
     } else if (!awaited || zones.hasRestored()) {
       zones.require(
           target,

@@ -120,13 +120,13 @@ final class SideZones {
     String text =
         String.join("\n", soa(apex, serial), apex + " 300 IN NS ns.nowhere.", "")
             + String.join("\n", records);
-    add(site, ZoneFiles.parse(text + "\n", apex.toString()));
+    add(site, ZoneFiles.parse(text + "\n", apex.toString()), false);
     return false;
   }
 
-  void add(Site site, Zone zone) {
+  void add(Site site, Zone zone, boolean keepSerial) {
     byte[] copy = CopyCodec.encode(zone).next();
-    order(site, new OwnZoneCommand.Add(zone.apex(), 1, 0, copy, true, World.DAY, false));
+    order(site, new OwnZoneCommand.Add(zone.apex(), 1, 0, copy, true, World.DAY, keepSerial));
   }
 
   /** Any island subscribes to the zone, or gives that up. */

@@ -329,6 +329,9 @@ public final class ZoneRoutes implements RouteGroup {
         && orders.read(() -> island.feeds().isAwaited(apex))
         && orders.give(new FeedCommand.GiveUp(apex))) {
       call.json(200, Map.of("zone", apex, "given_up", true));
+    } else if (!isOwn(zone)
+        && orders.read(() -> island.feeds().isElsewhere(apex) && serials.wasRemoved(apex))) {
+      call.json(200, Map.of("zone", apex, "gone", true));
     } else if (zone != null
         && zone.info().barred()
         && SerialGuard.isNumberedBy(island.state().island(), zone)

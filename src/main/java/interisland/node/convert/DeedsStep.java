@@ -51,7 +51,7 @@ final class DeedsStep implements Step {
       if (!old.island().equals(deeds.holder(apex))) {
         unlisted.addPOJO(apex);
       } else if (old.zones().get(apex) == null) {
-        awaited.put(apex.toString(), new byte[0]);
+        awaited.putArray(apex.toString()).add(new byte[0]).add(Deed.NOBODY);
       }
     }
     if (fitsAsPatterns(before)) {

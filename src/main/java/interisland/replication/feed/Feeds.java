@@ -83,8 +83,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     Handover handover = new Handover(context, () -> registry().topology());
     reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
     sessions =
-        new Sessions(
-            context, this::registry, serving, replicas, inbox, handover, hiding, new Broadcast());
+        new Sessions(context, this::registry, serving, replicas, inbox, handover, new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);

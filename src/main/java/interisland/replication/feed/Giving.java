@@ -71,28 +71,31 @@ record Giving(Context context, Registry registry) {
   private byte[] papers(Name suffix, Hiding hiding) {
     Predicate<Name> goes = goesWith(suffix);
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
-    SortedMap<Name, byte @Nullable []> digests = new TreeMap<>();
-    serials.removed().stream().filter(goes).forEach(apex -> digests.put(apex, null));
+    SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
+    serials.removed().stream().filter(goes).forEach(apex -> promises.put(apex, null));
     for (Zone zone : context.editor().snapshot().all()) {
       if (zone.info().origin().equals(context.island())
           && goes.test(zone.apex())
           && !context.suffixes().isOutdated(zone.apex())) {
-        digests.put(
-            zone.apex(), zone.whole() ? Papers.brief(zone.head().digest()) : Papers.ANY_DIGEST);
+        promises.put(
+            zone.apex(),
+            zone.whole()
+                ? new Papers.Promise(Papers.brief(zone.head().digest()), context.island())
+                : Papers.Promise.ANY);
       }
     }
     registry
         .tenures
         .awaited()
         .forEach(
-            (apex, digest) -> {
+            (apex, promise) -> {
               if (goes.test(apex)) {
-                digests.put(apex, digest);
+                promises.put(apex, promise);
               }
             });
     List<Papers.Apex> apexes = new ArrayList<>();
-    digests.forEach(
-        (apex, digest) -> apexes.add(new Papers.Apex(apex, digest, ceiling(serials, apex))));
+    promises.forEach(
+        (apex, promise) -> apexes.add(new Papers.Apex(apex, promise, ceiling(serials, apex))));
     byte[] papers =
         new Papers(
                 context.suffixes().awaitsPublish(suffix)

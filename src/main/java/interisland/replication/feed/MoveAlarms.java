@@ -48,7 +48,7 @@ record MoveAlarms(Context context, Registry registry) {
               .formatted(holder, apex);
     } else {
       step =
-          "Add it at %s from `interisland zone export %s`, and then remove it here"
+          "Add it at %s from `interisland zone export %s`. If it then stays here, remove it"
               .formatted(holder, apex);
     }
     alarms.raise(

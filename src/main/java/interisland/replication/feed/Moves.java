@@ -2,11 +2,15 @@ package interisland.replication.feed;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
@@ -16,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the replicas in step when a suffix changes hands. A replica goes as soon as its origin's
  * list no longer speaks for it. An own zone is <em>ceded</em>: it may be the only copy, so it
- * stays, unserved, until an operator has removed it and the new origin lists it. The state loop
- * owns it.
+ * stays, unserved, until the new origin has that very version, or an operator removes it. The state
+ * loop owns it.
  */
 final class Moves {
   /** Our own zones under another island's deed. This follows from the zones and the deeds. */
@@ -118,6 +122,21 @@ final class Moves {
       registry.tenures.state.released.add(apex);
     }
     return zone != null;
+  }
+
+  /** Removes a ceded zone of which its holder has the very version. One from a primary stays. */
+  void received(String island, Control.Received receipt) {
+    Name apex = receipt.apex();
+    Zone zone = ceded.contains(apex) ? context.zone(apex) : null;
+    Deed deed = registry.tenures.deeds().of(apex);
+    if (zone != null
+        && deed != null
+        && deed.holder().equals(island)
+        && deed.since() == receipt.since()
+        && SerialGuard.isNumberedBy(context.island(), zone)
+        && Arrays.equals(receipt.digest(), Papers.brief(zone.head().digest()))) {
+      new OwnSerials(context.replica(), context.ledger()).end(zone);
+    }
   }
 
   void replaced(Name apex) {

@@ -7,6 +7,7 @@ import interisland.base.codec.Cbor;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
+import interisland.federation.Deed;
 import interisland.origin.serial.Ceiling;
 import java.util.Arrays;
 import java.util.List;
@@ -19,24 +20,41 @@ import org.jspecify.annotations.Nullable;
  * @param hidden the patterns that hide zones under the suffix
  */
 record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
-  /** The digest of a zone whose records no file has to match, such as a resolver's. */
-  static final byte[] ANY_DIGEST = {};
-
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
 
   /**
+   * A zone's last version.
+   *
+   * @param digest the {@linkplain #brief start} of its digest, or nothing if any file will do
+   * @param keeper the island that keeps the zone for export
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Promise(byte[] digest, String keeper) {
+    /** For a resolver's zone, or one whose records are not known. */
+    static final Promise ANY = new Promise(new byte[0], Deed.NOBODY);
+
+    boolean isAny() {
+      return digest.length == 0;
+    }
+
+    boolean matches(byte[] wholeDigest) {
+      return !isAny() && Arrays.equals(digest, brief(wholeDigest));
+    }
+  }
+
+  /**
    * A zone that goes with the suffix, or one that was removed there.
    *
-   * @param digest the {@linkplain #brief start} of its last version's, or null if it was removed
+   * @param promise null if it was removed
    * @param ceiling null if it has never had a serial
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Apex(Name name, byte @Nullable [] digest, @Nullable Ceiling ceiling) {}
+  record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
 
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
   static Papers unknown(Name suffix) {
-    return new Papers(true, List.of(), List.of(new Apex(suffix, ANY_DIGEST, null)));
+    return new Papers(true, List.of(), List.of(new Apex(suffix, Promise.ANY, null)));
   }
 
   static byte[] brief(byte[] digest) {

@@ -28,7 +28,6 @@ final class Sessions implements Transport.Reader {
   private final Replicas replicas;
   private final Inbox inbox;
   private final Handover handover;
-  private final Hiding hiding;
   private final FeedListener listener;
 
   Sessions(
@@ -38,7 +37,6 @@ final class Sessions implements Transport.Reader {
       Replicas replicas,
       Inbox inbox,
       Handover handover,
-      Hiding hiding,
       FeedListener listener) {
     this.context = context;
     this.registry = registry;
@@ -46,7 +44,6 @@ final class Sessions implements Transport.Reader {
     this.replicas = replicas;
     this.inbox = inbox;
     this.handover = handover;
-    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -166,6 +163,7 @@ final class Sessions implements Transport.Reader {
       }
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
+      case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());

@@ -12,7 +12,6 @@ import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Zone;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -129,32 +128,30 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     Name name = apex.name();
     Zone zone = context.zone(name);
     boolean own = zone != null && zone.info().origin().equals(context.island());
-    byte[] digest = apex.digest();
-    if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, digest))) {
+    Papers.Promise promise = apex.promise();
+    if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, promise))) {
       return;
     }
-    if (zone != null
-        && own
-        && zone.whole()
-        && Arrays.equals(digest, Papers.brief(zone.head().digest()))) {
+    if (zone != null && own && promise != null && promise.matches(zone.head().digest())) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
+      registry.tenures.acknowledge(name, promise);
       return;
     }
     context.suffixes().outdated(name);
     if (apex.ceiling() != null) {
       new OwnSerials(context.replica(), context.ledger()).takeOver(name, apex.ceiling());
     }
-    if (digest != null) {
-      registry.tenures.await(name, digest);
+    if (promise != null) {
+      registry.tenures.await(name, promise);
     }
   }
 
   /** A primary or a resolver speaks for its own zone. */
-  private boolean isCheckable(@Nullable Zone zone, byte @Nullable [] digest) {
+  private boolean isCheckable(@Nullable Zone zone, Papers.@Nullable Promise promise) {
     return zone != null
-        && digest != null
-        && digest.length > 0
+        && promise != null
+        && !promise.isAny()
         && SerialGuard.isNumberedBy(context.island(), zone);
   }
 }

@@ -6,8 +6,8 @@ import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -29,8 +29,7 @@ final class Tenures {
     /** Null until the founding. */
     @Nullable List<Deed> deeds;
 
-    /** The start of each awaited zone's digest, or {@link Papers#ANY_DIGEST}. */
-    SortedMap<Name, byte[]> awaited = new TreeMap<>();
+    SortedMap<Name, Papers.Promise> awaited = new TreeMap<>();
 
     /** Other islands' names that have changed hands, and miss until a list has their deed. */
     SortedSet<Name> unlisted = new TreeSet<>();
@@ -81,12 +80,12 @@ final class Tenures {
     registry.claims.reviewSoon();
   }
 
-  SortedMap<Name, byte[]> awaited() {
+  SortedMap<Name, Papers.Promise> awaited() {
     return Collections.unmodifiableSortedMap(state.awaited);
   }
 
-  void await(Name apex, byte[] digest) {
-    state.awaited.put(apex, digest);
+  void await(Name apex, Papers.Promise promise) {
+    state.awaited.put(apex, promise);
     changed();
   }
 
@@ -105,8 +104,24 @@ final class Tenures {
 
   /** A zone has been added or replaced here, from a file, a primary or a resolver. */
   void replaced(Name apex) {
-    if (state.awaited.containsKey(apex) && isCurrent(context.zone(apex))) {
+    Papers.Promise promise = state.awaited.get(apex);
+    Zone zone = promise == null ? null : context.zone(apex);
+    if (promise != null && zone != null && isCurrent(zone)) {
       endWait(apex);
+      if (promise.matches(zone.head().digest())) {
+        acknowledge(apex, promise);
+      }
+    }
+  }
+
+  /** Tells the island that keeps a zone for export that this one now has that very version. */
+  void acknowledge(Name apex, Papers.Promise promise) {
+    String keeper = promise.keeper();
+    if (registry.topology().isIsland(keeper) && !keeper.equals(context.island())) {
+      Control.Body receipt =
+          new Control.Received(
+              apex, Objects.requireNonNull(deeds.of(apex)).since(), promise.digest());
+      context.send(keeper, new Control(context.island(), 0, receipt));
     }
   }
 
@@ -143,11 +158,11 @@ final class Tenures {
 
   /** Whether a file is the very version that a deed promised. Refuses another, unless forced. */
   boolean isPromised(Name apex, byte[] digest, boolean force) {
-    byte[] promised = state.awaited.get(apex);
-    if (promised == null || promised.length == 0) {
+    Papers.Promise promised = state.awaited.get(apex);
+    if (promised == null || promised.isAny()) {
       return false;
     }
-    boolean same = Arrays.equals(promised, Papers.brief(digest));
+    boolean same = promised.matches(digest);
     if (!same && !force) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,

@@ -279,9 +279,11 @@ final class ZoneCommands {
       if (result.path("given_up").asBoolean()) {
         return "Gave up waiting for %s.".formatted(zone);
       }
+      if (result.path("gone").asBoolean()) {
+        return "%s has moved away, and this island no longer keeps it.".formatted(zone);
+      }
       if (result.path("kept").asBoolean()) {
-        return ("%s goes as soon as its new island lists it, and can be exported until then."
-                + " A hidden zone is never listed: once that island has it, add --force.")
+        return ("%s goes as soon as its new island has this version or lists another, and can be exported until then. --force removes it now.")
             .formatted(zone);
       }
       return "Removed %s, which was at serial %s.".formatted(zone, result.path("serial"));

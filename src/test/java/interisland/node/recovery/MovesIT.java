@@ -4,6 +4,7 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.Shell;
+import interisland.zone.file.ZoneText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ class MovesIT {
   private static final String NEW = "new.library.earth.";
 
   @Test
-  void theLastVersionMovesAndEarthKeepsItsCopyUntilTharsisListsIt() throws Exception {
+  void theLastVersionMovesAndEarthKeepsItsCopyUntilTharsisHasIt() throws Exception {
     try (Drill drill = Drill.up("move", 3, 1)) {
       Path early = export(drill, "earth", "early.zone");
       long serial = drill.add("earth-1", NEW);
@@ -40,6 +41,24 @@ class MovesIT {
       assertThat(drill.add("tharsis-1", "more." + LIBRARY)).isEqualTo(serial + 1);
       drill.await("earth-3", "more." + LIBRARY, "ok");
       requireNoAlarms(drill);
+    }
+  }
+
+  @Test
+  void aHiddenZoneMovesWithNoOrderToHideOrRemoveIt() throws Exception {
+    try (Drill drill = Drill.up("move-hidden", 1, 1)) {
+      at(drill, "earth", "hide", LIBRARY).ok();
+      drill.add("earth-1", NEW);
+      offer(drill, true);
+      drill.awaitAlarm("tharsis-1", "zone-awaited");
+      Path file = export(drill, "earth", "last.zone");
+      Files.writeString(file, Files.readString(file).replace(ZoneText.HIDDEN_MARK, ""));
+
+      assertThat(at(drill, "tharsis", "zone", "add", file).ok()).contains("It is hidden");
+      requireNoAlarms(drill);
+      assertThat(drill.outcome("tharsis-1", NEW)).isEqualTo("ok");
+      drill.await("earth-1", NEW, "refused");
+      assertThat(at(drill, "earth", "zone", "remove", LIBRARY).ok()).contains("no longer keeps");
     }
   }
 

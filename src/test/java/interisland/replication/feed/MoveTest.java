@@ -11,6 +11,7 @@ import interisland.base.store.Keyspace;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -24,6 +25,7 @@ import interisland.ticket.TicketIssuer;
 import interisland.ticket.Tickets;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.ZoneBuilder;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
@@ -112,6 +114,21 @@ class MoveTest {
     assertThat(move.sea.islands.values())
         .allMatch(island -> move.answer(island).status() == Answer.Status.MISS);
     move.take(List.of(Step.LUNA_ADDS)).finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDropsItsCopyUnaskedOnlyIfLunaHasThatVeryVersion(boolean same) {
+    Move move = new Move(THROUGH_EARTH).begin().take(ALL_HEAR);
+    Zone last = move.earth.zone(FARM);
+    ZoneBuilder export = new ZoneBuilder(APEX);
+    export.add(same ? last.soa() : Serials.with(last.soa(), 1000));
+    last.names().forEach(name -> last.at(name).forEach(export::add));
+    move.luna.replica.entry(() -> move.luna.install(export.finish()));
+    move.sea.run(130_000);
+
+    assertThat(move.earth.zone(FARM).info().origin()).isEqualTo(same ? "luna" : "earth");
+    move.take(same ? List.of() : List.of(Step.EARTH_REMOVES)).finish();
   }
 
   @Test

@@ -28,6 +28,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
 
+  private static final int RECEIVED = 12;
   private static final int SHOWN = 13;
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
@@ -81,6 +82,13 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** From the upstream: the restore that began this epoch had these heads in its history. */
   public record CarriedHeads(long epoch, List<Position> heads) implements Body {}
+
+  /**
+   * From a zone's new origin to the island that keeps it, in no session: it has this version.
+   *
+   * @param since that of its deed, so that a late receipt does not count for a later move
+   */
+  public record Received(Name apex, long since, byte[] digest) implements Body {}
 
   /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
   public record Forgotten(List<ZonePattern> apexes) implements Body {}
@@ -185,6 +193,12 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Other _ -> table.u8(0xff);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
+      case Received receipt ->
+          table
+              .u8(RECEIVED)
+              .sized(receipt.apex().wire())
+              .varint(receipt.since())
+              .sized(receipt.digest());
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
         shown
@@ -235,6 +249,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
+      case RECEIVED -> new Received(Name.fromWire(in.sized()), in.varint(), in.sized());
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, ToldSerial> serials = new TreeMap<>();

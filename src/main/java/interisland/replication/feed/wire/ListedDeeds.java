@@ -1,5 +1,6 @@
 package interisland.replication.feed.wire;
 
+import java.util.List;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
@@ -9,7 +10,7 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.zone.Zone;
 import interisland.zone.lookup.MergedNames;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entries the deeds that the origin holds, and those of other islands directly below them
  */
-public record ListedDeeds(SortedMap<Name, Entry> entries) {
+public record ListedDeeds(NavigableMap<Name, Entry> entries) {
   private static final int MAX_ENTRIES = 1_000_000;
+
+  /** In the order of their codes on the link. */
+  private static final List<Standing> STANDINGS = List.of(Standing.AWAY, Standing.HELD, Standing.MERGED);
 
   /** What the origin says of the names under a suffix. */
   public enum Standing {
@@ -43,7 +47,7 @@ public record ListedDeeds(SortedMap<Name, Entry> entries) {
    */
   public static ListedDeeds of(
       Deeds deeds, String origin, Function<Name, @Nullable Zone> published) {
-    SortedMap<Name, Entry> entries = new TreeMap<>();
+    NavigableMap<Name, Entry> entries = new TreeMap<>();
     for (Deed deed : deeds.all()) {
       Deed above = deeds.above(deed.suffix());
       if (deed.holder().equals(origin)) {
@@ -83,13 +87,13 @@ public record ListedDeeds(SortedMap<Name, Entry> entries) {
     if (deeds != null) {
       deeds.entries.forEach(
           (suffix, entry) ->
-              out.sized(suffix.wire()).u8(entry.standing.ordinal()).varint(entry.since));
+              out.sized(suffix.wire()).u8(STANDINGS.indexOf(entry.standing)).varint(entry.since));
     }
   }
 
   static @Nullable ListedDeeds read(ByteReader in) {
     int count = in.count(MAX_ENTRIES + 1) - 1;
-    SortedMap<Name, Entry> entries = new TreeMap<>();
+    NavigableMap<Name, Entry> entries = new TreeMap<>();
     for (int i = 0; i < count; i++) {
       entries.put(Name.fromWire(in.sized()), new Entry(standing(in.u8()), in.varint()));
     }
@@ -97,9 +101,9 @@ public record ListedDeeds(SortedMap<Name, Entry> entries) {
   }
 
   private static Standing standing(int code) {
-    if (code >= Standing.values().length) {
+    if (code >= STANDINGS.size()) {
       throw new MalformedException("a listed deed has an unknown standing");
     }
-    return Standing.values()[code];
+    return STANDINGS.get(code);
   }
 }
