@@ -12,7 +12,8 @@ import java.util.TreeMap;
 /** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
 record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   /** In the order of their stored codes. */
-  private static final List<Claim.State> STATES = List.of(Claim.State.UNLISTED, Claim.State.LISTED, Claim.State.AWAITED, Claim.State.MERGED);
+  private static final List<Claim.State> STATES =
+      List.of(Claim.State.UNLISTED, Claim.State.LISTED, Claim.State.AWAITED, Claim.State.MERGED);
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());

@@ -15,6 +15,7 @@ final class Steps {
           new RequestsStep(), //
           new HidingStep(), //
           new DeedsStep(), //
+          new TimelineStep(), //
           new RelayStep());
 
   private Steps() {}

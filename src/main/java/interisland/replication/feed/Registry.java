@@ -72,6 +72,7 @@ final class Registry {
   record Orphan(String island, String origin, long session) {}
 
   final Settings settings;
+  final Lineages lineages;
   final Tenures tenures;
   final Claims claims;
   final Moves moves;
@@ -104,6 +105,7 @@ final class Registry {
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
     hidden = new Choice(settings.hidden);
+    lineages = new Lineages(context.store());
     SortedMap<String, Feed.State> states = new TreeMap<>();
     byte[] prefix = FeedTable.FEEDS.key().toBytes();
     context
@@ -116,7 +118,8 @@ final class Registry {
               states.put(origin, Cbor.decode(value, Feed.State.class));
               return true;
             });
-    states.forEach((origin, state) -> feeds.put(origin, new Feed(context, origin, state)));
+    states.forEach(
+        (origin, state) -> feeds.put(origin, new Feed(context, lineages, origin, state)));
     tenures = new Tenures(context, this, settings.tenures);
     claims = new Claims(context, this, listener);
     moves = new Moves(context, this, listener);
@@ -138,7 +141,7 @@ final class Registry {
   Feed follow(String origin) {
     Feed feed = feeds.get(origin);
     if (feed == null) {
-      feed = new Feed(context, origin, new Feed.State());
+      feed = new Feed(context, lineages, origin, new Feed.State());
       feed.state.restoredAt = settings.restoredAt;
       feed.state.unconfirmed = settings.restoredAt != 0;
       feeds.put(origin, feed);
@@ -301,5 +304,6 @@ final class Registry {
     unsaved.putAll(inEntry);
     unsaved.values().forEach(Feed::flush);
     unsaved.clear();
+    lineages.flush();
   }
 }

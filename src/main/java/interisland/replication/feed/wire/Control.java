@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A message that steers a session between a subscriber and its upstream. */
-public record Control(String origin, long session, Body body, Evidence evidence) {
+public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
@@ -32,12 +32,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int SHOWN = 13;
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
-  private static final int COMPARE = 18;
-  private static final int DIVERGED = 19;
-
-  public Control(String origin, long session, Body body) {
-    this(origin, session, body, Evidence.NONE);
-  }
+  private static final int STEER = 18;
 
   /** What is said. */
   public sealed interface Body {}
@@ -60,6 +55,9 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   public record Widen(List<ZonePattern> patterns) implements Body {}
 
   public record Acknowledge(List<Progress> zones) implements Body {}
+
+  /** Has these zones sent {@link Mode#APART} from their positions on, or paused again. */
+  public record Steer(List<Position> positions) implements Body {}
 
   /** A parked message waits until this many messages of the lane have come. */
   public record Await(SessionStream lane, long messages) implements Body {}
@@ -106,12 +104,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** A serial that is held, and the origin's epoch that made it. */
   public record ToldSerial(long epoch, int serial) {}
-
-  /** Says nothing besides its evidence. */
-  public record Compare() implements Body {}
-
-  /** In no session: the heads in its evidence are not of the sender's history. */
-  public record Diverged() implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   public record Unknown() implements Body {}
@@ -187,6 +179,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
+      case Steer steer -> writePositions(table.u8(STEER), steer.positions());
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
@@ -211,10 +204,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
-      case Compare _ -> table.u8(COMPARE);
-      case Diverged _ -> table.u8(DIVERGED);
     }
-    evidence.write(table);
     ByteWriter out = new ByteWriter().text(origin).varint(session);
     Packing.write(out, table);
     return out.toBytes();
@@ -225,7 +215,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
     String origin = in.text();
     long session = in.varint();
     ByteReader table = Packing.read(in);
-    return new Control(origin, session, body(table), Evidence.read(table));
+    return new Control(origin, session, body(table));
   }
 
   private static Body body(ByteReader in) {
@@ -242,6 +232,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case STEER -> new Steer(positions(in));
       case AWAIT ->
           new Await(
               in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
@@ -262,8 +253,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case WITHDRAWN -> new Withdrawn(patterns(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
-      case COMPARE -> new Compare();
-      case DIVERGED -> new Diverged();
       default -> new Other();
     };
   }

@@ -24,7 +24,9 @@ public enum FeedTable {
 
   LONG_LISTS(16),
   CARRIED_HEADS(17),
-  NUMBERINGS(19);
+  RUNS(40),
+  TIMELINE_TIPS(41),
+  LINEAGES(42);
 
   private final int code;
 

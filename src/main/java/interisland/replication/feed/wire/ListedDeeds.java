@@ -1,6 +1,5 @@
 package interisland.replication.feed.wire;
 
-import java.util.List;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
@@ -10,6 +9,7 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.zone.Zone;
 import interisland.zone.lookup.MergedNames;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -26,7 +26,8 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
   private static final int MAX_ENTRIES = 1_000_000;
 
   /** In the order of their codes on the link. */
-  private static final List<Standing> STANDINGS = List.of(Standing.AWAY, Standing.HELD, Standing.MERGED);
+  private static final List<Standing> STANDINGS =
+      List.of(Standing.AWAY, Standing.HELD, Standing.MERGED);
 
   /** What the origin says of the names under a suffix. */
   public enum Standing {
