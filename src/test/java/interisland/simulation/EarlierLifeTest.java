@@ -667,7 +667,7 @@ class EarlierLifeTest {
     assertThat(shownSerialsOfShop()).singleElement().matches(serial -> serial > 5000);
     assertThat(Serials.of(gateway("mars").fence().latest().zones().get(SHOP).soa()))
         .isEqualTo(serialOf(SHOP));
-    assertThat(alarms("earth")).isEmpty();
+    assertThat(alarms("earth")).containsExactly("serial-ceiling");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import java.util.NavigableSet;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
@@ -120,7 +121,7 @@ final class Claims {
   private Map<Name, Claim> claims(Zones before) {
     Tenures tenures = registry.tenures;
     Deeds deeds = tenures.deeds();
-    SortedSet<Name> bounds = new TreeSet<>(tenures.awaited().keySet());
+    NavigableSet<Name> bounds = new TreeSet<>(tenures.awaited().keySet());
     bounds.addAll(tenures.state.unlisted);
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {

@@ -44,6 +44,9 @@ record Taking(Context context, Registry registry, Hiding hiding) {
       Deed old = before.of(suffix);
       Deed deed = after.of(suffix);
       if (deed != null && deed.holder().equals(context.island())) {
+        if (founding && deed.generation() == 0) {
+          continue; // a founder's suffix is open, or awaits resume
+        }
         byte[] sealed = deed.suffix().equals(suffix) ? papers.get(deed) : null;
         take(suffix, old, deed, sealed == null ? null : read(suffix, sealed));
       } else if (deed != null && old != null && !deed.continues(old)) {

@@ -278,19 +278,10 @@ class ForgeryTest {
   void aLongerSuffixTakesAZoneFromItsFormerOrigin() {
     earth.add("bank.earth", 3);
     sea.awaitEqual("bank.earth", earth, ceres);
-    List<Party> parties = new ArrayList<>(sea.federation.parties());
-    parties.replaceAll(
-        party ->
-            party.name().equals("hub")
-                ? new Party(
-                    "hub",
-                    party.number(),
-                    party.kind(),
-                    List.of(Name.of("hub"), Name.of("bank.earth")),
-                    party.keys())
-                : party);
-    sea.replan(new Federation(parties, sea.federation.contacts()));
-    assertThat(ceres.zone("bank.earth")).isNull();
+    sea.offer("bank.earth", "hub");
+    sea.run(5000);
+    assertThat(ceres.zone("bank.earth").info().origin()).isEqualTo("hub");
+    assertThat(ceres.zone("bank.earth").size()).isZero();
     hub.add("bank.earth", 9);
     sea.awaitEqual("bank.earth", hub, ceres);
   }
