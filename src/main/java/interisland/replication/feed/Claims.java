@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import java.util.NavigableSet;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;

@@ -59,7 +59,9 @@ class CrowdedMoveTest {
   void aDeedWithNoRoomForItsZonesIsClosedAndAwaitsItsSuffix() {
     String filler = ("x".repeat(63) + ".").repeat(3);
     earth.replica.entry(
-        () -> IntStream.range(0, 17_000).forEach(i -> earth.create("z" + i + "." + filler + VAULT, 0, 1)));
+        () ->
+            IntStream.range(0, 17_000)
+                .forEach(i -> earth.create("z" + i + "." + filler + VAULT, 0, 1)));
     move();
     assertThat(luna.feeds.isAwaited(Name.of("lab.earth."))).isTrue();
     assertThat(earth.suffixes.outdatedZones()).hasSize(17_001);
