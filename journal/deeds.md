@@ -75,6 +75,9 @@ The simulation's `Move` now passes a suffix on before its taker has the zone, hi
 - 3 of the first 96 `Shuffle` runs refused a ticket. A reply had come from the holder while the asker still had its own frozen copy, and was taken for a denial.
 - Reading that case showed another: a taker that has not heard of the offer refuses a name, and its next list overtakes the refusal. A refusal under a moved suffix now counts only if it is later than the list.
 - An island that is formed from an export has the deed before its papers. Its first file, such as the empty zone from `init`, would have passed for the promised zone, and the giver's removal would then have taken effect. Such a suffix is closed until the papers come, and they outdate a zone with another digest.
+- I had argued that taking deeds from the present holder alone must converge, since that island signs the newest offer too. Seed 98 showed that it need not: it may have heard a rolled-back island's rival deed first, and then has nothing to sign,
+  while others wait for it for good. A countersignature would need rejected statements to be kept and tried again. So a deed now stands from any island that has held the suffix or been offered it, which does not depend on the order of hearing.
+  Such an island can only hasten a move that an authority has ordered, and never to itself. The taker then holds the suffix closed.
 - Any party could have signed a copy of a known deed with papers of its own. A deed now names its giver.
 - A map with names as keys was written but could not be read, so no lab started. The unit tests had not yet run.
 

@@ -15,9 +15,11 @@ public record Deed(Name suffix, long generation, long since, String holder, Stri
   /** The holder of a suffix whose island was removed, and the giver of one that was vacant. */
   public static final String NOBODY = "";
 
-  /** Two authorities may choose the same generation, so the holder's name breaks a tie. */
+  /** Two authorities may choose one generation, and after a rollback two islands may sign it. */
   static final Comparator<Deed> BY_AGE =
-      Comparator.comparingLong(Deed::generation).thenComparing(Deed::holder);
+      Comparator.comparingLong(Deed::generation)
+          .thenComparing(Deed::holder)
+          .thenComparingLong(Deed::since);
 
   /** The deed that a party's entry gives it. */
   public static Deed first(Name suffix, String holder) {

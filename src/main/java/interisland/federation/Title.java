@@ -3,6 +3,7 @@ package interisland.federation;
 import interisland.dns.Name;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deed null while the names still belong to the deed above
  * @param offers those that are later than the deed, oldest first
+ * @param islands all that have held the suffix or been offered it, in order
  */
-public record Title(Name suffix, @Nullable Deed deed, List<Offer> offers) {
+public record Title(Name suffix, @Nullable Deed deed, List<Offer> offers, List<String> islands) {
   /** An authority's request that the holder sign the deed of this generation to the taker. */
   public record Offer(long generation, String taker) {}
 
   private static final Comparator<Offer> BY_AGE =
       Comparator.comparingLong(Offer::generation).thenComparing(Offer::taker);
 
+  /** A record that knows only of the islands which its deed and offers name. */
+  public static Title of(Name suffix, @Nullable Deed deed, List<Offer> offers) {
+    Stream<String> named =
+        Stream.concat(
+            Stream.ofNullable(deed).flatMap(each -> Stream.of(each.holder(), each.giver())),
+            offers.stream().map(Offer::taker));
+    return new Title(suffix, deed, offers, inOrder(named));
+  }
+
+  private static List<String> inOrder(Stream<String> islands) {
+    return islands.filter(name -> !name.equals(Deed.NOBODY)).distinct().sorted().toList();
+  }
+
   /** Whether a record from outside has all its fields, with its generations in range and order. */
   public boolean isValid() {
     return suffix != null
         && offers != null
+        && islands != null
+        && islands.stream().allMatch(Objects::nonNull)
         && offers.stream()
             .allMatch(each -> each != null && each.taker != null && isInRange(each.generation))
         && (deed == null
@@ -71,7 +88,8 @@ public record Title(Name suffix, @Nullable Deed deed, List<Offer> offers) {
             .distinct()
             .filter(offer -> !isSpent(offer, standing))
             .sorted(BY_AGE)
-            .toList());
+            .toList(),
+        inOrder(Stream.concat(islands.stream(), other.islands.stream())));
   }
 
   private static boolean isSpent(Offer offer, @Nullable Deed deed) {

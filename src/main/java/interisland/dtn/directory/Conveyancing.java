@@ -72,7 +72,7 @@ final class Conveyancing {
       if (deed != null
           && after.isIsland(deed.holder())
           && !Objects.equals(held.at(suffix), next.at(suffix))) {
-        titles.add(new Title(suffix, held.at(suffix), List.of()));
+        titles.add(Title.of(suffix, held.at(suffix), List.of()));
       }
     }
     return titles;
@@ -86,18 +86,26 @@ final class Conveyancing {
     return suffixes;
   }
 
-  /** Why an island that is no authority may not sign this deed, or null if it may. */
+  /**
+   * Why an island that is no authority may not sign this deed, or null if it may. An island whose
+   * disks went back in time can sign a suffix over twice, and parties may hear the two deeds in
+   * either order. So that all still agree, an earlier holder's deed stands too. It can only carry
+   * out the authority's offer to another island, and its papers are not believed.
+   */
   static @Nullable String fault(Federation federation, String issuer, Deed deed) {
     Deed old = federation.deeds().of(deed.suffix());
-    if (old == null || !old.holder().equals(issuer) || !deed.giver().equals(issuer)) {
-      return "is signed by " + issuer + ", which does not hold that suffix";
-    }
     Title title = federation.title(deed.suffix());
-    if (title == null
-        || !title.offers().contains(new Title.Offer(deed.generation(), deed.holder()))) {
+    if (old == null
+        || title == null
+        || !title.has(new Title.Offer(deed.generation(), deed.holder()))) {
       return "gives away a suffix that no authority has offered";
     }
-    return deed.since() == deed.generation() || deed.continues(old)
+    boolean holds = old.holder().equals(issuer);
+    boolean mayHaveHeld = title.islands().contains(issuer) && !deed.holder().equals(issuer);
+    if (!deed.giver().equals(issuer) || !(holds || mayHaveHeld)) {
+      return "is signed by " + issuer + ", which does not hold that suffix";
+    }
+    return deed.since() == deed.generation() || (holds && deed.continues(old))
         ? null
         : "misstates since when its holder has had the suffix";
   }

@@ -326,7 +326,11 @@ final class FederationState {
       if (isKnown.test(federation()) && !replaces) {
         // We had it from a file, but those behind us may not have.
         if (fault == null) {
-          keep(statement, signed);
+          log.append(statement, signed);
+          if (statement.body() instanceof Statement.Conveyed conveyed
+              && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
+            takePapers(statement.issuer(), conveyed);
+          }
         }
         return Optional.empty();
       }
@@ -346,8 +350,13 @@ final class FederationState {
           REJECTED, neighbour, "it passed on a statement that cannot stand: " + e.getMessage());
       return Optional.empty();
     }
+    // Papers are believed only from the island that held the suffix here.
+    if (statement.body() instanceof Statement.Conveyed conveyed
+        && statement.issuer().equals(federation().holder(conveyed.deed().suffix()))) {
+      takePapers(statement.issuer(), conveyed);
+    }
     save(next);
-    keep(statement, signed);
+    log.append(statement, signed);
     confirm(statement.body().subject());
     clearAlarms(neighbour);
     return Optional.of(statement.body());
@@ -365,13 +374,9 @@ final class FederationState {
     return federation -> version <= federation.version(subject);
   }
 
-  private void keep(Statement statement, Statement.Signed signed) {
-    log.append(statement, signed);
-    if (statement.body() instanceof Statement.Conveyed conveyed
-        && conveyed.deed().holder().equals(self)
-        && conveyed.deed().giver().equals(statement.issuer())
-        && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
-      inbox.put(topology().keyring(), statement.issuer(), conveyed);
+  private void takePapers(String issuer, Statement.Conveyed conveyed) {
+    if (conveyed.deed().holder().equals(self) && conveyed.deed().giver().equals(issuer)) {
+      inbox.put(topology().keyring(), issuer, conveyed);
     }
   }
 

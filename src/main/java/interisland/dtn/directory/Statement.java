@@ -10,6 +10,7 @@ import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.Keyring;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,13 +87,13 @@ record Statement(String issuer, long version, Body body) {
 
     @Override
     public Title title() {
-      return new Title(suffix, from, List.of(offer));
+      return Title.of(suffix, from, List.of(offer));
     }
 
     @Override
     public boolean isKnownTo(Federation federation) {
       Title known = federation.title(suffix);
-      return known != null && known.has(offer);
+      return known != null && known.has(offer) && known.islands().contains(offer.taker());
     }
   }
 
@@ -114,13 +115,13 @@ record Statement(String issuer, long version, Body body) {
 
     @Override
     public Title title() {
-      return new Title(deed.suffix(), deed, List.of());
+      return Title.of(deed.suffix(), deed, List.of());
     }
 
     @Override
     public boolean isKnownTo(Federation federation) {
       Title known = federation.title(deed.suffix());
-      return known != null && known.merge(title()).equals(known);
+      return known != null && Objects.equals(known.merge(title()).deed(), known.deed());
     }
   }
 

@@ -24,7 +24,8 @@ final class DeedTables {
                         .orElse(null),
                     section.entries("offers", DeedTables::offers).stream()
                         .flatMap(List::stream)
-                        .toList()));
+                        .toList(),
+                    section.list("islands", Section.Value::text)));
     Title sorted = title.merge(title);
     if (!sorted.isValid()) {
       throw entry.fault("`since` may not be above `generation`");
@@ -51,6 +52,7 @@ final class DeedTables {
 
   static void write(MutableTomlTable top, Title title) {
     MutableTomlTable table = top.getOrCreateTable(List.of("deeds", title.suffix().toString()));
+    table.set("islands", title.islands());
     Deed deed = title.deed();
     if (deed != null) {
       table.set("holder", deed.holder());

@@ -50,6 +50,7 @@ class DeedsTest {
             new Deed(FARM, generation, generation, "p3", "p1"),
             new Deed(FARM, generation + 1, generation + 1, "p2", "p1"),
             new Deed(FARM, generation, 0, "p2", "p1"),
+            new Deed(FARM, generation, generation, "p2", "p2"),
             new Deed(Name.of("p2."), generation, generation, "p1", "p1"))) {
       assertThat(parties.book(4).accept("p3", signed(deed, new byte[0]))).as("%s", deed).isEmpty();
     }
@@ -90,6 +91,21 @@ class DeedsTest {
     assertHolderEverywhere("p3");
     assertThat(parties.all.values())
         .allMatch(party -> party.federationState().alarms.active().isEmpty());
+  }
+
+  @Test
+  void allAgreeOnARivalDeedOfAnEarlierHolderAndItsPapersAreNotBelieved() {
+    offer(2);
+    sign(1, 2);
+    offer(3);
+    long generation = offered().generation();
+    Deed rival = new Deed(FARM, generation, generation, "p3", "p1");
+    byte[] sealed = DeedInbox.seal(parties.book(1).topology().keyring(), rival, PAPERS);
+    parties.book(0).accept("p1", signed(rival, sealed));
+    parties.settle();
+
+    assertHolderEverywhere("p3");
+    assertThat(parties.book(3).inbox.isEmpty()).isTrue();
   }
 
   @Test
