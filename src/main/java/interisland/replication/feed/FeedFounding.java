@@ -75,6 +75,7 @@ final class FeedFounding {
         feed.want(new Choice(wanted));
         fill(feed, byOrigin.getOrDefault(feed.origin, List.of()));
         reporter.begin(feed, topology.upstream(feed.origin));
+        context.transport().foundedWith(topology.upstream(feed.origin));
       }
       behind.forEach(
           (island, chosen) -> serving.open(feed, island, 1, opening(feed, new Choice(chosen))));
@@ -140,6 +141,7 @@ final class FeedFounding {
                     .findAny()
                     .map(zone -> zone.built().get())
                     .orElse(null));
+    feed.state.datedAt = now;
     var _ = feed.list(deeds);
     byte[] root = ListedDeeds.root(feed.catalog.rootAfter(change), deeds);
     heartbeats.take(feed, new SignedHeartbeat(epoch, 1, now, root, new byte[0]), change);

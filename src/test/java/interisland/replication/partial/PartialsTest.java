@@ -2,9 +2,11 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.ask.Holdings;
@@ -146,7 +148,10 @@ class PartialsTest {
     world.settle();
     world.network.sent.clear();
     world.scheduler.runFor(200_000);
-    assertThat(world.network.sent).isNotEmpty().allMatch(message -> message.bytes().length < 20);
+    int echoBytes = Echo.NONE.write(new ByteWriter()).size();
+    assertThat(world.network.sent)
+        .isNotEmpty()
+        .allMatch(message -> message.bytes().length - echoBytes < 20);
     assertThat(ageMs()).isLessThan(61_000);
 
     world.link(false);
