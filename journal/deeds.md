@@ -79,6 +79,7 @@ The simulation's `Move` now passes a suffix on before its taker has the zone, hi
   while others wait for it for good. A countersignature would need rejected statements to be kept and tried again. So a deed now stands from any island that has held the suffix or been offered it, which does not depend on the order of hearing.
   Such an island can only hasten a move that an authority has ordered, and never to itself. The taker then holds the suffix closed.
 - Any party could have signed a copy of a known deed with papers of its own. A deed now names its giver.
+- On a lab, a restore renumbered the giver's frozen zone, so its export was no longer the version in the deed. An outdated zone now keeps its serial, and is not revived while it is below its floor.
 - A map with names as keys was written but could not be read, so no lab started. The unit tests had not yet run.
 
 ## What stays

@@ -202,7 +202,7 @@ final class Move implements Story {
     boolean holds = site.name().equals(island.directory().federation().holder(apex));
     if (island.suffixes().isOutdated(apex)) {
       // Only a restore can bring a suffix back without its zone.
-      boolean forced = holds && !island.feeds().isAwaited(apex) && zones.hasRestored();
+      boolean forced = holds && zones.hasRestored();
       return Optional.of(
           () ->
               zones.order(

@@ -52,7 +52,10 @@ final class RestoredZones {
         whole(state).stream()
             .map(
                 zone -> {
-                  int next = leaps.renew(zone, chosen.get(zone.apex()));
+                  Integer given = chosen.get(zone.apex());
+                  // An outdated zone is never served, and must stay the version that a deed names.
+                  boolean frozen = given == null && made.suffixes().isOutdated(zone.apex());
+                  int next = frozen ? serial(zone) : leaps.renew(zone, given);
                   // A primary must confirm the zone that follows it, and a signer sign it anew.
                   boolean waits =
                       !SerialGuard.isNumberedBy(state.island(), zone)

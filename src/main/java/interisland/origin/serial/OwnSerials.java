@@ -301,6 +301,12 @@ public final class OwnSerials {
     return new Ceiling(line.serial(last), Math.max(0, ceiling - last), state.time());
   }
 
+  /** Whether a life that was lost may have numbered this own zone further. */
+  public boolean isBelowFloor(Zone zone) {
+    Line line = ApexSerials.read(store, zone.apex()).line;
+    return line != null && !isFollowed(zone) && line.height(serialOf(zone)) < line.floor();
+  }
+
   /** Notes that another island may number an own zone from now on, or that none has after all. */
   public static void setMovedAway(Store store, Name apex, boolean moved) {
     ApexSerials record = ApexSerials.read(store, apex);

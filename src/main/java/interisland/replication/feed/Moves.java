@@ -160,10 +160,13 @@ final class Moves {
     }
   }
 
-  /** If the suffix has come back with another version of the zone, that one has replaced ours. */
+  /**
+   * If the suffix has come back with a version that another island keeps, that has replaced ours.
+   */
   private boolean isSuperseded(Name apex) {
     if (isOurs(apex)) {
-      return registry.tenures.awaited().containsKey(apex);
+      Papers.Promise promise = registry.tenures.awaited().get(apex);
+      return promise != null && !promise.keeper().equals(context.island());
     }
     Feed feed = holdersFeed(apex);
     Listing listing = feed == null ? null : feed.catalog.get(apex);

@@ -135,7 +135,12 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, promise))) {
       return;
     }
-    if (zone != null && own && promise != null && promise.matches(zone.head().digest())) {
+    OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    if (zone != null
+        && own
+        && promise != null
+        && promise.matches(zone.head().digest())
+        && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
       registry.tenures.acknowledge(name, promise);
@@ -143,7 +148,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     }
     context.suffixes().outdated(name);
     if (apex.ceiling() != null) {
-      new OwnSerials(context.replica(), context.ledger()).takeOver(name, apex.ceiling());
+      serials.takeOver(name, apex.ceiling());
     }
     if (promise != null) {
       registry.tenures.await(name, promise);

@@ -2,6 +2,7 @@ package interisland.node.recovery;
 
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.tools.lab.Shell;
 import interisland.zone.file.ZoneText;
@@ -57,7 +58,10 @@ class MovesIT {
       assertThat(at(drill, "tharsis", "zone", "add", file).ok()).contains("It is hidden");
       requireNoAlarms(drill);
       assertThat(drill.outcome("tharsis-1", NEW)).isEqualTo("ok");
-      drill.await("earth-1", NEW, "refused");
+      eventually(
+          () ->
+              assertThatThrownBy(() -> drill.outcome("earth-1", NEW))
+                  .hasMessageContaining("in no island's zone"));
       assertThat(at(drill, "earth", "zone", "remove", LIBRARY).ok()).contains("no longer keeps");
     }
   }
@@ -81,9 +85,9 @@ class MovesIT {
       offer(drill, false);
       drill.awaitAlarm("earth-1", "zone-awaited");
       assertThat(at(drill, "earth", "zone", "remove", LIBRARY).ok()).contains("Gave up");
-      assertThat(drill.outcome("earth-1", NEW)).isEqualTo("nxdomain");
+      assertThat(drill.outcome("earth-1", NEW)).isEqualTo("referral");
       at(drill, "tharsis", "zone", "remove", LIBRARY, "--force").ok();
-      drill.await("tharsis-1", NEW, "nxdomain");
+      drill.await("tharsis-1", NEW, "referral");
       requireNoAlarms(drill);
     }
   }
@@ -99,6 +103,28 @@ class MovesIT {
       assertThat(at(drill, "earth", "zone", "remove", LIBRARY).ok()).contains("as soon as");
       at(drill, "tharsis", "zone", "add", export(drill, "earth", "last.zone")).ok();
       assertThat(drill.outcome("tharsis-1", NEW)).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void aRestoredGiverGoesOnAboveItsLostLifeWhenTheMoveIsCalledOff() throws Exception {
+    try (Drill drill = Drill.up("restore-called-off", 1, 1)) {
+      drill.add("earth-1", NEW);
+      offer(drill, true);
+      drill.awaitAlarm("tharsis-1", "zone-awaited");
+      Path backup = backUp(drill);
+      offer(drill, false);
+      drill.await("tharsis-1", NEW, "ok");
+      long lost = drill.add("earth-1", "more." + LIBRARY);
+      restore(drill, backup);
+      drill.lab().resume("earth");
+      drill.awaitAlarm("earth-1", "zone-awaited");
+
+      assertThat(at(drill, "earth", "zone", "remove", LIBRARY).err()).contains("only copy");
+      Path file = export(drill, "earth", "last.zone");
+      at(drill, "earth", "zone", "remove", LIBRARY, "--force").ok();
+      at(drill, "earth", "zone", "add", file).ok();
+      assertThat(drill.lookUp("earth-1", NEW).path("serial").asLong()).isGreaterThan(lost);
     }
   }
 
