@@ -226,7 +226,9 @@ public final class Leaps {
       record.noteReuse(first, passed && !mayLeap ? present + leap : furthest);
     }
     Line line = serials.lineOf(zone, record);
-    boolean later = OwnSerials.isFollowed(zone) || record.hold == Hold.AWAITS_SIGNER;
+    // A zone whose suffix has moved must stay the version that a deed names.
+    boolean later =
+        OwnSerials.isFollowed(zone) || record.movedAway || record.hold == Hold.AWAITS_SIGNER;
     if (later && Serials.isAtLeast(told, line.serial(line.reached(present)))) {
       record.line = line.skippingTo(line.height(present) + leap, now());
     }

@@ -63,9 +63,7 @@ final class ShortLeaps {
     if (zone == null
         ? holdsSuffix
         : zone.whole() && zone.info().origin().equals(context.island())) {
-      // A zone's new origin goes on from the serial that it was left at.
-      boolean left = !holdsSuffix && Serials.isNewer(serial(requireNonNull(zone)), told);
-      boolean mayLeap = !left && !registry.settings.chosenSerials.contains(apex);
+      boolean mayLeap = !registry.settings.chosenSerials.contains(apex);
       new Leaps(context.replica(), context.ledger()).told(apex, epoch, told, mayLeap);
     }
   }
