@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
+import interisland.base.time.SetBack;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -208,7 +209,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     int weight = turn == null || turn.weight() >= heavy ? Turn.HEAVIEST : turn.weight();
     Rank rank = new Rank(weight, replica.position());
     if (entry != null) {
-      if (weight < entry.ranked().weight()) {
+      if (weight < entry.rank().weight()) {
         zone.note(name, entry.with(rank));
       }
       return !entry.abandoned();
@@ -287,6 +288,15 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         });
   }
 
+  /** The leader's lookups begin again, as they too remember times by the old clock. */
+  @Override
+  public void setBack(SetBack step) {
+    if (!zones.isEmpty()) {
+      zones.values().forEach(each -> each.confirm(step.correct(each.zone().info().confirmedAt())));
+      replica.store().put(LEAD, Cbor.encode(leadNumber() + 1));
+    }
+  }
+
   @Override
   public Keyspace keyspace() {
     return Keyspace.OUTSIDE;
@@ -342,7 +352,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
                 zone.requireRoom();
                 zone.note(name, entry.settled(false));
                 zone.hold(name, verdict);
-                wantTargets(name, entry.ranked().weight());
+                wantTargets(name, entry.rank().weight());
               });
       case OutsideCommand.Failed(Name apex, Name name) ->
           change(
