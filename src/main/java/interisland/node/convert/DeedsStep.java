@@ -12,7 +12,7 @@ import interisland.federation.Deeds;
 import interisland.node.gateway.Island;
 import interisland.zone.Zone;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -103,9 +103,9 @@ final class DeedsStep implements Step {
             .toList());
   }
 
-  private static SortedSet<Name> onTheirWay(JsonNode settings) {
+  private static NavigableSet<Name> onTheirWay(JsonNode settings) {
     JsonNode moves = settings.path("successions");
-    SortedSet<Name> apexes = new TreeSet<>();
+    NavigableSet<Name> apexes = new TreeSet<>();
     names(moves.path("gaps").valueStream(), "apex").forEach(apexes::add);
     names(
             moves.path("losses").valueStream().filter(loss -> loss.path("blind").asBoolean()),
