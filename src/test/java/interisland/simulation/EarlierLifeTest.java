@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryDisk;
@@ -598,7 +597,8 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
     assertThat(setSerial(SHOP, 5010)).isNull();
-    giveMars(true, SHOP);
+    giveMars(SHOP);
+    world.run(1000);
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
@@ -611,7 +611,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path before = backUp();
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     Path backup = knownToTheBackup ? backUp() : before;
     byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
@@ -622,11 +622,12 @@ class EarlierLifeTest {
     restore(backup);
     world.site("earth").machines().forEach(Machine::kill);
     world.start();
+    world.run(2000);
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
-    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
 
     if (undone) {
-      giveMars(false);
+      giveMars();
       world.run(20_000);
     }
     assertThat(order("earth", new Rewind(ALL))).isEmpty();
@@ -635,7 +636,7 @@ class EarlierLifeTest {
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     world.run(20_000);
-    assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
+    assertThat(alarms("earth")).doesNotContain("zone-moved", "formed-again");
     if (undone) {
       add(SHOP, 5000);
       world.run(1000);
@@ -648,24 +649,25 @@ class EarlierLifeTest {
   void itStillMissesWhenItsSuffixReturnsUntilItIsAddedAgain(boolean restoredAgain) {
     restore(backUpAndShowShopAtMarsSerial());
 
-    giveMars(false);
+    giveMars();
     world.run(20_000);
     if (restoredAgain) {
       restore(backUp());
     }
     assertThat(shownSerialsOfShop()).isEmpty();
-    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
     assertThat(setSerial(SHOP, 2)).hasMessageContaining("this island was restored");
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     add(SHOP, 5000);
+    order("earth", new FeedCommand.Publish(List.of(new ZonePattern(SHOP))));
     order("mars", new OwnZoneCommand.Remove(SHOP));
     order("mars", new FeedCommand.Adopt("earth"));
     world.run(40_000);
     assertThat(shownSerialsOfShop()).singleElement().matches(serial -> serial > 5000);
     assertThat(Serials.of(gateway("mars").fence().latest().zones().get(SHOP).soa()))
         .isEqualTo(serialOf(SHOP));
-    assertThat(alarms("earth")).isEmpty();
+    assertThat(alarms("earth")).containsExactly("serial-ceiling");
   }
 
   @Test
@@ -683,17 +685,15 @@ class EarlierLifeTest {
   }
 
   @Test
-  @KnownBug("move-unheard-after-restore")
   void norIfItsSuffixReturnsBeforeThat() {
     Path backup = backUpAndShowShopAtMarsSerial();
-    giveMars(false);
+    giveMars();
     world.run(20_000);
 
     restore(backup);
 
-    assertThat(shownSerialsOfShop())
-        .as("move-unheard-after-restore")
-        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+    assertThat(shownSerialsOfShop()).isEmpty();
+    assertThat(alarms("earth")).contains("zone-moved");
   }
 
   /** The backup is from before the zone moved to Mars. */
@@ -701,7 +701,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path backup = backUp();
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
     order("mars", new OwnZoneCommand.Add(SHOP, 1, 0, part, true, World.DAY, false));
@@ -713,14 +713,14 @@ class EarlierLifeTest {
   }
 
   @Test
-  void oneThatMovesAwayAfterItIsServed() {
+  void soDoesOneThatMovesAwayAfterIt() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     restore(backUp());
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     assertThat(alarms("earth")).contains("zone-moved");
-    assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
   }
 
   private Answer.Status statusOfShop() {
@@ -738,13 +738,13 @@ class EarlierLifeTest {
     return Lookup.answer(gateway("earth").fence().latest().zones(), SHOP, Type.SOA, world.now());
   }
 
-  private void giveMars(boolean local, Name... more) {
+  private void giveMars(Name... more) {
     Party mars = gateway("earth").island().directory().federation().party("mars");
     List<Name> suffixes = Stream.concat(Stream.of(Name.of("mars.")), Stream.of(more)).toList();
     Party heir = new Party("mars", mars.number(), mars.kind(), suffixes, mars.keys(), true);
     order(
         "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, local));
+        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, false));
   }
 
   private void hearMars() {

@@ -27,7 +27,6 @@ final class Sessions implements Transport.Reader {
   private final Branches branches;
   private final Inbox inbox;
   private final Handover handover;
-  private final Hiding hiding;
   private final FeedListener listener;
 
   Sessions(
@@ -38,7 +37,6 @@ final class Sessions implements Transport.Reader {
       Branches branches,
       Inbox inbox,
       Handover handover,
-      Hiding hiding,
       FeedListener listener) {
     this.context = context;
     this.registry = registry;
@@ -47,7 +45,6 @@ final class Sessions implements Transport.Reader {
     this.branches = branches;
     this.inbox = inbox;
     this.handover = handover;
-    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -168,11 +165,9 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
-      case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
-      case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained);
-      case Control.Ceded ceded -> hiding.ceded(from, ceded);
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
+      case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
