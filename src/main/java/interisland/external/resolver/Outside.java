@@ -131,18 +131,6 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     }
   }
 
-  @Override
-  public void pass(Name apex, int serial) {
-    OutsideZone zone = zones.get(apex);
-    if (zone != null && !Serials.isNewer(zone.serial(), serial)) {
-      int leap =
-          Math.clamp(Integer.toUnsignedLong(serial - zone.serial()) + 1, 1, Serials.MAX_LEAP);
-      leaps.allow(zone.zone(), leap);
-      zone.leap(leap);
-      partials.changed(apex, List.of());
-    }
-  }
-
   /**
    * Fetches a name that is about to be overridden, if a resolver here answers for it. Afterwards
    * its real records could not be told from an override that repeats them. The future ends once the

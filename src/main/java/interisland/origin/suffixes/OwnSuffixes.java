@@ -8,12 +8,14 @@ import interisland.base.store.Page;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
 import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.origin.serial.OwnSerials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -30,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A suffix that <em>awaits resume</em> is neither served nor published, takes no updates and
  *       follows no primary. The island may have forgotten orders about it, which only its operator
  *       can know.
- *   <li>An <em>outdated</em> zone is treated likewise until it is removed, since another island has
- *       had it after the backup that it came from.
+ *   <li>An <em>outdated</em> zone is treated likewise until it is removed, since its suffix has
+ *       gone to another island.
  * </ul>
  *
  * <p>An own zone is {@linkplain interisland.zone.ZoneInfo#barred barred} exactly while {@link
@@ -71,6 +73,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
   private @Nullable Federation reviewedFederation;
 
   private long reviewedVersion;
+
+  private @Nullable Federation indexedFederation;
+  private Deeds deeds = new Deeds(List.of());
 
   public OwnSuffixes(StateContext replica, Ledger ledger, Supplier<Federation> federation) {
     this.replica = replica;
@@ -125,7 +130,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
         Refusal.Reason.CONFLICT,
         "the zone "
             + apex
-            + " is held back, as this island was restored and may have forgotten orders, such as to hide it; see `interisland status` and `interisland resume`");
+            + " is held back, as this island was restored and may have forgotten orders, such as to hide it, or as another island has had it; see `interisland status` and `interisland resume`");
   }
 
   /** Whether the island was ever restored, salvaged or rebuilt. */
@@ -146,10 +151,25 @@ public final class OwnSuffixes implements StateModule<Resume> {
     return state.version;
   }
 
-  /** This island's suffixes, in order. */
+  /** The suffixes that this island holds, in order. */
   public List<Name> all() {
-    Party self = federation.get().party(replica.island());
-    return self == null ? List.of() : self.suffixes().stream().sorted().toList();
+    Stream<Name> held =
+        deeds().all().stream()
+            .filter(deed -> deed.holder().equals(replica.island()))
+            .map(Deed::suffix);
+    return Stream.concat(held, state.closed.on().stream().filter(this::isOurs))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // as in finishEntry()
+  private Deeds deeds() {
+    if (indexedFederation != federation.get()) {
+      indexedFederation = federation.get();
+      deeds = indexedFederation.deeds();
+    }
+    return deeds;
   }
 
   /** Refuses a name that is not among {@link #all}. */
@@ -230,6 +250,11 @@ public final class OwnSuffixes implements StateModule<Resume> {
     return outdated.contains(apex);
   }
 
+  /** A live view, only for reading. */
+  public NavigableSet<Name> outdatedZones() {
+    return Collections.unmodifiableNavigableSet(outdated);
+  }
+
   @Override
   public Keyspace keyspace() {
     return Keyspace.SUFFIXES;
@@ -302,7 +327,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   private void showAlarms() {
-    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed(), outdated);
+    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed());
   }
 
   /** A zone that is lost before it is resumed may have been another island's for any time. */
@@ -325,7 +350,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   private boolean isOurs(Name name) {
-    return replica.island().equals(federation.get().owner(name));
+    return replica.island().equals(deeds().holder(name));
   }
 
   private Stream<Zone> ownZones() {

@@ -8,6 +8,7 @@ import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Timeline;
@@ -15,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +33,15 @@ final class BulletinReceiver {
 
   private final Context context;
   private final Heartbeats heartbeats;
+  private final Runnable claimsChanged;
 
   /**
    * By origin, this node's reading of the long list that is stored. It can always be made again.
    */
   private final Map<String, Reading> readings = new HashMap<>();
 
-  BulletinReceiver(Context context, Heartbeats heartbeats) {
+  BulletinReceiver(Context context, Heartbeats heartbeats, Runnable claimsChanged) {
+    this.claimsChanged = claimsChanged;
     this.context = context;
     this.heartbeats = heartbeats;
   }
@@ -52,7 +54,7 @@ final class BulletinReceiver {
     SignedHeartbeat beat = judge(feed, list, feed.catalog.rootAfter(change));
     if (beat != null) {
       heartbeats.take(feed, beat, change);
-      taken(feed, bulletin);
+      taken(feed);
     }
   }
 
@@ -115,7 +117,7 @@ final class BulletinReceiver {
       if (to == ToldList.END) {
         end(feed);
         heartbeats.take(feed, beat, Catalog.Change.NONE, intake.arrivedAt);
-        taken(feed, list.bulletin);
+        taken(feed);
       }
     }
   }
@@ -155,6 +157,7 @@ final class BulletinReceiver {
 
   private void end(Feed feed) {
     feed.state.intake = null;
+    claimsChanged.run();
     readings.remove(feed.origin);
     context.store().delete(key(feed));
   }
@@ -196,10 +199,14 @@ final class BulletinReceiver {
    */
   private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] listRoot) {
     Feed.State state = feed.state;
+    ListedDeeds deeds =
+        list.bulletin.complete() || list.bulletin.deeds() != null
+            ? list.bulletin.deeds()
+            : state.deeds;
     SignedHeartbeat told = list.bulletin.beat();
     boolean sameEpoch = told.epoch() == feed.epoch();
     Timeline.News news = list.bulletin.timeline();
-    byte[] root = feed.timeline.rootWith(listRoot, news);
+    byte[] root = feed.timeline.rootWith(ListedDeeds.root(listRoot, deeds), news);
     SignedHeartbeat beat =
         new SignedHeartbeat(told.epoch(), told.number(), told.time(), root, told.signature());
     context.verify(feed.origin, beat.statement(feed.origin), beat.signature());
@@ -214,7 +221,9 @@ final class BulletinReceiver {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
       state.forgottenFrom = news == null ? null : feed.timeline.partsAtZone(news);
       feed.timeline.take(news, told.time(), state.version + 1);
-      new CededListings(context.store(), feed.origin).add(list.bulletin.ceded());
+      if (feed.list(deeds)) {
+        claimsChanged.run();
+      }
       return beat;
     } else {
       if (state.offeredEpoch != told.epoch()) {
@@ -230,8 +239,7 @@ final class BulletinReceiver {
     return null;
   }
 
-  private void taken(Feed feed, FeedMessage.Bulletin bulletin) {
-    heartbeats.reclaim(feed, Set.copyOf(bulletin.ceded()));
+  private void taken(Feed feed) {
     Feed.State state = feed.state;
     state.forgottenFrom = null;
     state.beating = true;

@@ -14,6 +14,7 @@ import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
@@ -49,6 +50,14 @@ final class Feed {
 
     /** Counts the heartbeats taken here. */
     long version;
+
+    /** What the list speaks for. Null until a heartbeat has said, and then only generation 0. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable ListedDeeds deeds;
+
+    /** The version at which the deeds last changed. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long deedsVersion;
 
     /** The source of numbers for seals, folders and generations. */
     long counter;
@@ -162,10 +171,6 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long aheadMs;
 
-    /** Our zones whose records {@link Vetting} keeps from leaving. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    NavigableSet<Name> unvetted = new TreeSet<>();
-
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;
@@ -262,6 +267,16 @@ final class Feed {
     return ++state.counter;
   }
 
+  /** Takes the deeds of the heartbeat that is about to be taken, and says whether they differ. */
+  boolean list(@Nullable ListedDeeds deeds) {
+    boolean differ = !Objects.equals(deeds, state.deeds);
+    if (differ) {
+      state.deeds = deeds;
+      state.deedsVersion = state.version + 1;
+    }
+    return differ;
+  }
+
   long epoch() {
     return state.beat.epoch();
   }
@@ -286,7 +301,7 @@ final class Feed {
   }
 
   boolean holdsBack(Zone zone) {
-    return own && (SerialGuard.isHeldBack(origin, zone) || state.unvetted.contains(zone.apex()));
+    return own && SerialGuard.isHeldBack(origin, zone);
   }
 
   boolean wants(Name apex) {

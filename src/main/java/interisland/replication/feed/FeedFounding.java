@@ -6,6 +6,7 @@ import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
@@ -130,11 +131,20 @@ final class FeedFounding {
     }
     Catalog.Change change = new Catalog.Change(listings, List.of());
     long now = context.replica().time();
+    ListedDeeds deeds =
+        ListedDeeds.of(
+            registry.tenures.deeds(),
+            feed.origin,
+            apex ->
+                zones.stream()
+                    .filter(zone -> zone.apex().equals(apex))
+                    .findAny()
+                    .map(zone -> zone.built().get())
+                    .orElse(null));
     feed.state.datedAt = now;
-    heartbeats.take(
-        feed,
-        new SignedHeartbeat(epoch, 1, now, feed.catalog.rootAfter(change), new byte[0]),
-        change);
+    var _ = feed.list(deeds);
+    byte[] root = ListedDeeds.root(feed.catalog.rootAfter(change), deeds);
+    heartbeats.take(feed, new SignedHeartbeat(epoch, 1, now, root, new byte[0]), change);
     context.editor().setConfirmedAt(feed.origin, now);
     for (int i = 0; i < sorted.size(); i++) {
       SeedZone zone = sorted.get(i);

@@ -7,6 +7,7 @@ import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
@@ -22,7 +23,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -183,7 +183,7 @@ final class FeedSender {
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
-    List<Long> ceded = ceded(feed);
+    ListedDeeds deeds = feed.state.deedsVersion > listSent ? feed.state.deeds : null;
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -199,20 +199,8 @@ final class FeedSender {
               entries,
               delisted,
               timeline,
-              ceded);
+              deeds);
         });
-  }
-
-  private List<Long> ceded(Feed feed) {
-    if (!feed.own) {
-      return new CededListings(context.store(), feed.origin).ids();
-    }
-    return registry.get().moves.ceded.stream()
-        .map(feed.catalog::get)
-        .filter(Objects::nonNull)
-        .map(Listing::id)
-        .sorted()
-        .toList();
   }
 
   /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */

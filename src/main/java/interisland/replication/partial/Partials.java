@@ -133,12 +133,7 @@ public final class Partials implements StateModule<PartialCommand> {
     holdings = new Holdings(replica.store());
     subscriptions = new Subscriptions(replica, ledger, lists, () -> resolver);
     asking = new Asking(replica, transport, lists, holdings, new Broadcast());
-    answering =
-        new Answering(
-            replica,
-            transport,
-            subscriptions,
-            shown -> resolver.pass(shown.apex(), shown.serial()));
+    answering = new Answering(replica, transport, subscriptions);
     marking =
         new LeaderTask(
             replica,
@@ -222,7 +217,7 @@ public final class Partials implements StateModule<PartialCommand> {
       return null;
     }
     if (Misses.isAwaited(zones, anchor)) {
-      lists.followFor(anchor);
+      lists.follow(island);
       return new Fetch(island);
     }
     boolean own = island.equals(replica.island());

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A suffix moves with more hidden zones than its new origin has patterns for. */
+/** A suffix moves with more hidden zones than an island has patterns, or a deed has room for. */
 class CrowdedMoveTest {
   private static final String VAULT = "vault.lab.earth.";
 
@@ -33,27 +33,39 @@ class CrowdedMoveTest {
       earth.replica.entry(() -> earth.remove(Name.of(apex)));
     }
     move();
-    assertThat(luna.feeds.status().hidden()).contains(ZonePattern.of(VAULT));
-    assertThat(IntStream.range(1000, 3100))
-        .allMatch(i -> luna.feeds.isHiddenByName(Name.of("job" + i + ".lab.earth.")));
-    luna.order(new FeedCommand.Hide(Archipelago.patterns("more.luna.")));
-    requireHiddenUntilPublished("job3099.lab.earth.");
+    assertThat(luna.feeds.status().hidden()).hasSize(21);
+    assertThat(luna.suffixes.closed()).isEmpty();
+    requireStaysHome(luna, VAULT);
+    requireStaysHome(luna, "job3099.lab.earth.");
   }
 
   @Test
-  void aNewOriginWithNoPatternToSpareHidesTheZoneToo() {
+  void aNewOriginWithNoPatternToSpareLetsNothingLeave() {
     luna.order(new FeedCommand.Hide(ownPatterns(Choice.MAX_PATTERNS)));
     move();
-    requireHiddenUntilPublished(VAULT);
+    requireStaysHome(luna, VAULT);
   }
 
   @Test
-  void andNamesItToTheNextIsland() {
+  void norDoesTheNextIsland() {
     luna.order(new FeedCommand.Hide(ownPatterns(Choice.MAX_PATTERNS)));
     move();
-    sea.replan(sea.giving("lab.earth.", "mars"));
+    sea.offer("lab.earth.", "mars");
     sea.run(70_000);
-    assertThat(mars.feeds.isHidden(Name.of(VAULT))).isTrue();
+    assertThat(mars.suffixes.isClosed(Name.of(VAULT))).isTrue();
+  }
+
+  @Test
+  void aDeedWithNoRoomForItsZonesIsClosedAndAwaitsItsSuffix() {
+    String filler = ("x".repeat(63) + ".").repeat(3);
+    earth.replica.entry(
+        () ->
+            IntStream.range(0, 17_000)
+                .forEach(i -> earth.create("z" + i + "." + filler + VAULT, 0, 1)));
+    move();
+    assertThat(luna.feeds.isAwaited(Name.of("lab.earth."))).isTrue();
+    assertThat(earth.suffixes.outdatedZones()).hasSize(17_001);
+    requireStaysHome(luna, VAULT);
   }
 
   private static List<ZonePattern> ownPatterns(int count) {
@@ -62,18 +74,13 @@ class CrowdedMoveTest {
 
   private void move() {
     sea.run(70_000);
-    sea.replan(sea.giving("lab.earth.", "luna"));
+    sea.offer("lab.earth.", "luna");
     sea.run(70_000);
   }
 
-  private void requireHiddenUntilPublished(String apex) {
-    luna.restart();
-    luna.add(apex, 3);
-    assertThat(sea.scheduler.runUntil(() -> mars.shows(apex, luna.zone(apex).head()), 130_000))
-        .isFalse();
-    assertThat(mars.zone(apex)).isNull();
-    assertThat(luna.feeds.status().hidden()).contains(ZonePattern.of(apex));
-    luna.order(new FeedCommand.Publish(Archipelago.patterns(apex)));
-    sea.awaitEqual(apex, luna, mars);
+  private void requireStaysHome(Island holder, String apex) {
+    holder.restart();
+    holder.add(apex, 3);
+    assertThat(sea.scheduler.runUntil(() -> mars.zone(apex) != null, 130_000)).isFalse();
   }
 }

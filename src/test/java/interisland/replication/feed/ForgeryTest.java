@@ -9,8 +9,6 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport;
 import interisland.dtn.stream.Transport;
-import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
@@ -24,7 +22,6 @@ import interisland.zone.Zones;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.lookup.Overrides;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -278,19 +275,10 @@ class ForgeryTest {
   void aLongerSuffixTakesAZoneFromItsFormerOrigin() {
     earth.add("bank.earth", 3);
     sea.awaitEqual("bank.earth", earth, ceres);
-    List<Party> parties = new ArrayList<>(sea.federation.parties());
-    parties.replaceAll(
-        party ->
-            party.name().equals("hub")
-                ? new Party(
-                    "hub",
-                    party.number(),
-                    party.kind(),
-                    List.of(Name.of("hub"), Name.of("bank.earth")),
-                    party.keys())
-                : party);
-    sea.replan(new Federation(parties, sea.federation.contacts()));
-    assertThat(ceres.zone("bank.earth")).isNull();
+    sea.offer("bank.earth", "hub");
+    sea.run(5000);
+    assertThat(ceres.zone("bank.earth").info().origin()).isEqualTo("hub");
+    assertThat(ceres.zone("bank.earth").size()).isZero();
     hub.add("bank.earth", 9);
     sea.awaitEqual("bank.earth", hub, ceres);
   }

@@ -49,7 +49,7 @@ public sealed interface FeedMessage {
    *
    * @param complete whether the entries are the whole list
    * @param timeline null if the subscriber has the origin's timeline as it is
-   * @param ceded see {@link CededListings}. They end the table, if there are any
+   * @param deeds null if the subscriber has them, or the list has none
    */
   record Bulletin(
       SignedHeartbeat beat,
@@ -57,7 +57,7 @@ public sealed interface FeedMessage {
       List<Entry> entries,
       List<Long> delisted,
       Timeline.@Nullable News timeline,
-      List<Long> ceded)
+      @Nullable ListedDeeds deeds)
       implements FeedMessage {
     public Bulletin(
         SignedHeartbeat beat,
@@ -65,14 +65,16 @@ public sealed interface FeedMessage {
         List<Entry> entries,
         List<Long> delisted,
         Timeline.@Nullable News timeline) {
-      this(beat, complete, entries, delisted, timeline, List.of());
+      this(beat, complete, entries, delisted, timeline, null);
     }
 
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
       out.varint(beat.epoch()).varint(beat.number()).varint(beat.time()).sized(beat.signature());
-      ByteWriter table = new ByteWriter().varint(entries.size());
+      ByteWriter table = new ByteWriter();
+      ListedDeeds.write(table, deeds);
+      table.varint(entries.size());
       Packing.Gaps ids = new Packing.Gaps();
       for (Entry entry : entries) {
         ids.write(table, entry.id());
@@ -87,10 +89,6 @@ public sealed interface FeedMessage {
       table.u8(timeline == null ? 0 : 1);
       if (timeline != null) {
         timeline.write(table, beat.time());
-      }
-      if (!ceded.isEmpty()) {
-        table.varint(ceded.size());
-        ceded.forEach(id -> ids.write(table, id));
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -118,6 +116,7 @@ public sealed interface FeedMessage {
       boolean complete = in.u8() == 1;
       SignedHeartbeat beat = readBeat(in);
       ByteReader table = Packing.read(in);
+      ListedDeeds deeds = ListedDeeds.read(table);
       Packing.Gaps ids = new Packing.Gaps();
       List<Entry> entries =
           Packing.list(
@@ -137,9 +136,7 @@ public sealed interface FeedMessage {
           entries,
           delisted,
           table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
-          table.remaining() > 0
-              ? Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table))
-              : List.of());
+          deeds);
     }
   }
 

@@ -24,7 +24,6 @@ public enum FeedTable {
 
   LONG_LISTS(16),
   CARRIED_HEADS(17),
-  CEDED(18),
   RUNS(40),
   TIMELINE_TIPS(41),
   LINEAGES(42);

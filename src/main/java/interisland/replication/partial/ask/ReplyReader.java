@@ -21,14 +21,12 @@ import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
 import interisland.replication.partial.wire.ReplySection.Seal;
-import interisland.replication.partial.wire.ShownSerial;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
-import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Overrides;
 import java.util.List;
 import java.util.function.Consumer;
@@ -235,7 +233,8 @@ final class ReplyReader {
       }
     }
     for (Name name : reply.homeless()) {
-      settle(origin, name, hasMoved(origin, name) ? Arrival.OTHER : Arrival.NO_ZONE);
+      boolean outdated = hasMoved(origin, name) || lists.mayPrecedeDeed(name, reply.time());
+      settle(origin, name, outdated ? Arrival.OTHER : Arrival.NO_ZONE);
     }
     if (reply.current()) {
       confirm(origin, confirmedAt);
@@ -297,13 +296,11 @@ final class ReplyReader {
     return claim != null && claim.island().equals(origin.island);
   }
 
-  /** Whether a name that was asked of this origin would now be asked of another island. */
+  /** Whether a name that was asked of this origin would not be asked of it now. */
   private boolean hasMoved(Origin origin, Name name) {
     Zones zones = replica.zones().snapshot();
-    Claim claim = zones.claim(name);
-    return claim != null
-        && !claim.island().equals(origin.island)
-        && !origin.island.equals(Misses.islandOf(zones, name));
+    String island = Misses.islandOf(zones, name);
+    return Misses.isAwaited(zones, name) || (island != null && !island.equals(origin.island));
   }
 
   /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
@@ -349,8 +346,7 @@ final class ReplyReader {
     }
     replica.store().delete(origin.lastSealKey(apex));
     // A replica without an SOA may have been whole until now, and its head says what it showed.
-    boolean outrun = askToPass(origin, zone, seal);
-    boolean behind = zone.soa() == null && (outrun || seal.isBehind(zone.head()));
+    boolean behind = zone.soa() == null && seal.isBehind(zone.head());
     requireNonNull(draft).show();
     if (draft.isFresh()) {
       again.begin(origin, AskingAgain.Scope.LOST, apex);
@@ -383,25 +379,6 @@ final class ReplyReader {
     if (seal.last()) {
       recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex)));
     }
-  }
-
-  /** Whether a resolver's zone has yet to pass what was shown of it from its last origin. */
-  private boolean askToPass(Origin origin, Zone zone, Seal seal) {
-    boolean unshown = zone.soa() == null || zone.info().barred();
-    LastShown last =
-        unshown && Delegations.isResolvers(seal.soa())
-            ? LastShown.read(replica.store(), zone.apex())
-            : null;
-    if (last == null
-        || last.origin().equals(origin.island)
-        || Serials.isNewer(Serials.of(seal.soa()), last.serial())) {
-      return false;
-    }
-    transport.send(
-        origin.island,
-        Transport.Channel.REQUEST,
-        new ShownSerial(zone.apex(), last.serial()).toBytes());
-    return true;
   }
 
   private void endRepairIfFresh(Origin origin, ReplySection section) {
