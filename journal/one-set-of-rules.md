@@ -56,3 +56,15 @@ The readers lose what was on its way, so each repairs itself in the converter.
 
 The fold removed the input that split the hub, but not the kind of fault. After a reload the feeds still look at everything once, and that is sound only if a second look changes nothing.
 So one seed in four of the simulation has a follower that reloads its state every 100 ms, and `EQUAL_STATE` compares it with its peers.
+
+## Old rows that are still read
+
+A few shapes from before 0.4 can outlive the switch. Their readers stay, as no small step of the converter can replace them.
+
+| what | why it stays |
+|---|---|
+| the time of the upgrade to format 2 (`Timekeeper`) | Every older stamp of a ticket or a held name would have to be rewritten. |
+| a local name in a resolver's zone (`OutsideCommand.Drop`) | Dropping it moves a serial, which no step may do. |
+| a resolver's zone that an old restore listed in the wrong epoch (`Listing.isMendedBy`) | The list is signed, and other islands hold it. |
+| a subscriber whose places are unknown (`FeedSubscriber`) | Only its next opening tells them. |
+| a node's note of its federation file (`Setting`), and an empty mark in `tickets/` | They lie outside the checkpoint. |

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a heartbeat and its changes to the zone list, and takes them, while a command is applied.
- * From format 3 a long list is stored, and is checked and taken over many commands.
+ * A long list is stored, and is checked and taken over many commands.
  */
 final class BulletinReceiver {
   /** A table of this size has some 4,000 new zones, or 20,000 that changed. */

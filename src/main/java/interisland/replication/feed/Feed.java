@@ -152,9 +152,8 @@ final class Feed {
     @Nullable String failure;
 
     /**
-     * Partial replicas whose history is not the origin's, and from format 4 whole ones that have
-     * forked and then left the list. Either kind outlives its listing if the origin forgot the
-     * zone.
+     * Partial replicas whose history is not the origin's, and whole ones that have forked and then
+     * left the list. Either kind outlives its listing if the origin forgot the zone.
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> forkedPartials = new TreeSet<>();

@@ -23,7 +23,7 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Withdraws patterns. Zones that nobody here or behind us wants become partial replicas. */
   record Unsubscribe(List<ZonePattern> patterns) implements FeedCommand {}
 
-  /** Keeps our zones that these patterns choose, now or later, from other islands. Format 2. */
+  /** Keeps our zones that these patterns choose, now or later, from other islands. */
   record Hide(List<ZonePattern> patterns) implements FeedCommand {}
 
   /** Opens closed suffixes, and withdraws the other patterns from those that are hidden. */
@@ -41,10 +41,10 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Has a fresh full copy of a zone sent. The zone is served meanwhile. */
   record Refill(Name apex) implements FeedCommand {}
 
-  /** Has the transaction at which a zone stopped sent once more. Format 3. */
+  /** Has the transaction at which a zone stopped sent once more. */
   record Retry(Name apex) implements FeedCommand {}
 
-  /** After a restore, shows an origin's zones as they are held, and stale. Format 2. */
+  /** After a restore, shows an origin's zones as they are held, and stale. */
   record ServeStale(String origin) implements FeedCommand {}
 
   /**
@@ -62,7 +62,7 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tells an origin's upstream whatever is due. */
   record Report(String origin) implements FeedCommand {}
 
-  /** The leader's: removes some of an origin's {@link Remnants}. Format 4. */
+  /** The leader's: removes some of an origin's {@link Remnants}. */
   record ClearRemnants(String origin) implements FeedCommand {}
 
   /** The leader's: tries again the transactions at which an origin's zones have stopped. */

@@ -282,7 +282,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /**
    * Notes that a partial replica's history is not its origin's, which raises the alarm and waits
-   * for an adoption. Only while a command is applied, in format 3.
+   * for an adoption. Only while a command is applied.
    */
   public void forked(Name apex) {
     Feed feed = registry().follow(requireNonNull(context.zone(apex)).info().origin());

@@ -39,7 +39,7 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<ZonePattern> hidden = List.of();
 
-    /** When each pattern that is no longer hidden was published, from format 4. */
+    /** When each pattern that is no longer hidden was published. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<String, Long> published = new TreeMap<>();
 
@@ -58,10 +58,7 @@ final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> chosenSerials = new TreeSet<>();
 
-    /**
-     * The islands that have said since then which serials they held. Null if there was none in
-     * format 4.
-     */
+    /** The islands that have said since then which serials they held. Null if there was none. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable SortedSet<String> serialsHeard;
 

@@ -192,7 +192,6 @@ final class Walk {
     return zonesRead;
   }
 
-  /** Before format 4, a chain that came back to a zone counted as ending in the one it had left. */
   @Nullable Zone endZone() {
     return last().zone;
   }

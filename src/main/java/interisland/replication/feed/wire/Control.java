@@ -123,7 +123,7 @@ public record Control(String origin, long session, Body body) {
     APART(2),
     /** No transactions, though their history must be kept. */
     PAUSE(3),
-    /** As the first, from a subscriber that knows that the zone has forked. Format 4. */
+    /** As the first, from a subscriber that knows that the zone has forked. */
     FORKED(4);
 
     private final int code;

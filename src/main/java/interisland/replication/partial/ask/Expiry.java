@@ -15,8 +15,8 @@ import org.xbill.DNS.Type;
 
 /**
  * Lets go of the names held of other islands, and puts that off when they are used. A name stays,
- * and stays current, until its origin's reply drops it, which can be a blackout away. From format
- * 4, a use in that time takes the request back. The state loop owns it.
+ * and stays current, until its origin's reply drops it, which can be a blackout away. A use in that
+ * time takes the request back. The state loop owns it.
  */
 public record Expiry(StateContext replica, Holdings holdings, Function<String, Origin> origins) {
   /** No use takes back an operator's order. */

@@ -19,7 +19,7 @@ import java.util.TreeSet;
 /**
  * Ends all that is kept for a partial replica, once its zone is no longer its origin's here.
  * Invariant: a zone's staged sections are the latest that its origin sent, with none left out, so a
- * zone that comes back shows nothing from before. It acts from format 4, on the state loop.
+ * zone that comes back shows nothing from before. It acts on the state loop.
  */
 record Leftovers(
     StateContext replica,
