@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -13,13 +12,8 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
-import interisland.ticket.Question;
 import interisland.zone.Zone;
-import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
-import interisland.zone.lookup.Answer;
-import interisland.zone.lookup.Lookup;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,8 +23,6 @@ import org.xbill.DNS.Type;
 /** Open bugs that show in whole gateways. Each test asserts what is right. */
 class KnownBugsTest {
   private static final Name EARTH = Name.of("earth.");
-  private static final Name CHILD = Name.of("child.earth.");
-  private static final Name WWW = Name.of("www.earth.");
 
   private World world;
 
@@ -97,29 +89,9 @@ class KnownBugsTest {
     assertThat(served).as("fast-clock-delays-start").isTrue();
   }
 
-  private Path backUp() {
-    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
-      return Operator.copy(pinned.folder());
-    }
-  }
-
-  private void order(String island, Command<?> command) {
-    world.await(gateway(island).island().state().propose(command));
-  }
-
-  private Answer.Status status(String island, Name name) {
-    Zones zones = gateway(island).fence().latest().zones();
-    return Lookup.answer(zones, name, Type.A, world.now()).status();
-  }
-
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
-  }
-
-  private Answer lookUp(Machine machine) {
-    Zones zones = world.await(machine.gateway().fence().read()).zones();
-    return Hosts.lookUp(machine, zones, new Question(WWW, Type.A, false));
   }
 
   private long sequenceAtMars() {

@@ -40,7 +40,7 @@ public final class MergedNames {
       Zone zone = zones.get(above);
       if (zone != null) {
         boolean mayHave =
-            zone.whole() && !zone.info().withheld()
+            (zone.whole() && !zone.info().withheld())
                 ? zone.exists(nearest.suffix())
                 : nearest.state() == Claim.State.MERGED;
         return mayHave && zone.info().origin().equals(claim.island()) ? zone : null;
