@@ -112,6 +112,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | file | about |
 |---|---|
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
+| [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
 | [footprint](footprint.md) | an idle node's memory |
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
 | [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
