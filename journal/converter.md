@@ -6,7 +6,7 @@ Version 0.4 read four stored formats, through about 345 tests of a format's numb
 With [one set of rules](one-set-of-rules.md), this program cannot replay an old log. Old data must still open whole, and installing a package must stay a job that goes node by node and can be undone.
 
 So the package carries the last program of 0.4. That program runs any old folder, stops the island's log at one entry, and has this one convert the checkpoint.
-This file is about the new program's side. [Versions](../docs/design/cluster.md#versions) lists the steps.
+This file is about the new program's side. [The switch](the-switch.md) is about the old one's.
 
 ## Who picks the program
 
