@@ -266,12 +266,34 @@ class CeilingsTest {
   }
 
   @Test
+  void aZoneThatIsFollowedAgainBeforeResumeWaitsForItsPrimary() {
+    add(SHOP, 5);
+    Path backup = backUp();
+    order(new UpstreamCommand.Follow(PRIMARY));
+    advance(5, 2_027_010_500);
+
+    earth.restoreClosed(backup, earth.machines(), 0, Map.of());
+    world.run(5000);
+    order(new UpstreamCommand.Follow(PRIMARY));
+    earth.resume();
+    world.run(1000);
+    assertThat(shown(SHOP).info().withheld()).as("it is at serial %d", serial(SHOP)).isTrue();
+
+    advance(serial(SHOP), 2_027_010_500);
+    assertThat(isReused(SHOP)).as("it was followed across the restore").isTrue();
+  }
+
+  private void advance(int from, int to) {
+    var step = new ByteWriter();
+    new Delta(zone(SHOP, to).soa(), List.of(), List.of()).write(step);
+    order(new UpstreamCommand.Advance(PRIMARY, from, step.toBytes(), world.now()));
+  }
+
+  @Test
   void aZoneIsNotTakenOverAboveItsCeiling() {
     follow(zone(SHOP, 5));
     var _ = backUp();
-    var step = new ByteWriter();
-    new Delta(zone(SHOP, 2_027_010_500).soa(), List.of(), List.of()).write(step);
-    order(new UpstreamCommand.Advance(PRIMARY, 5, step.toBytes(), world.now()));
+    advance(5, 2_027_010_500);
     assertThat(serial(SHOP)).as("a primary has no ceiling").isEqualTo(2_027_010_500);
     assertThatThrownBy(() -> order(new UpstreamCommand.Unfollow(SHOP, false)))
         .hasMessageContaining("above its ceiling");
