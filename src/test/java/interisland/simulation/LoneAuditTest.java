@@ -15,9 +15,12 @@ import interisland.simulation.Blueprint.Hours;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer.Status;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** A record of a lone gateway is changed behind the log's back, as bad memory would change it. */
@@ -82,11 +85,41 @@ class LoneAuditTest {
     awaitRight(luna);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreDoesNotPassWrongRecordsForRightOnes(boolean noticed) {
+    if (noticed) {
+      spoil(earth);
+    } else {
+      world.run(2000);
+      changeRecord(earth);
+      assertThat(add(OTHER).count()).isOne();
+    }
+    Site site = world.site("earth");
+    site.restore(backUp(), site.machines(), 0);
+    for (int ms = 0; ms < PATIENCE_MS; ms += 100) {
+      assertThat(SideZones.lookUp(earth, RIGHT.owner()).records()).doesNotContain(WRONG);
+      world.run(100);
+    }
+    assertWithheld(earth);
+    assertThat(SideZones.lookUp(earth, Name.of("www.other.earth.")).status()).isEqualTo(Status.OK);
+  }
+
   private void spoil(Machine node) {
     world.run(2000);
-    node.gateway().island().state().zones().put(EARTH, WRONG.owner(), List.of(WRONG));
+    changeRecord(node);
     world.run(PATIENCE_MS);
     assertWithheld(node);
+  }
+
+  private static void changeRecord(Machine node) {
+    node.gateway().island().state().zones().put(EARTH, WRONG.owner(), List.of(WRONG));
+  }
+
+  private Path backUp() {
+    try (var pinned = world.await(earth.gateway().cluster().pinCheckpoint())) {
+      return Operator.copy(pinned.folder());
+    }
   }
 
   private static void assertWithheld(Machine node) {

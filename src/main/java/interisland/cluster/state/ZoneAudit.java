@@ -47,7 +47,7 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   }
 
   /** Whether a whole zone's records give the digest in its head. It reads them all. */
-  static boolean fits(Zone zone) {
+  public static boolean fits(Zone zone) {
     return Arrays.equals(Ledger.Copy.of(zone).digest(), zone.head().digest());
   }
 
@@ -156,8 +156,10 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
               ALARM,
               replica.island(),
               ("the records of %d zone(s), among them %s, do not fit their digest, so their names miss."
-                      + " Restart the gateway, which rebuilds them from its disk. If that does not help, `refill` a replica;"
-                      + " for an own zone, `zone export`, correct the file, `zone remove` and `zone add`. Test the machine's memory")
+                      + " Restart the gateway, which rebuilds them from its disk. If that does not help, replace each zone:"
+                      + " `refill` a replica; `primary remove --drop` and `primary add` a followed zone;"
+                      + " for another, first get a right file, as by `zone export` at an island that holds it whole,"
+                      + " then `zone remove` and `zone add`. Test the machine's memory")
                   .formatted(apexes.size(), apexes.getFirst()));
     }
   }

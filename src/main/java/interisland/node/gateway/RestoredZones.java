@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
+import interisland.cluster.state.ZoneAudit;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.node.gateway.Restoration.Renewed;
 import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneEditor;
+import interisland.zone.ZoneInfo;
+import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
 import java.util.Comparator;
 import java.util.List;
@@ -57,9 +61,7 @@ final class RestoredZones {
                   boolean waits =
                       !SerialGuard.isNumberedBy(state.island(), zone)
                           || serials.hold(zone.apex()) != null;
-                  made.ledger()
-                      .create(
-                          withSerial(zone, next), zone.info().withWithheld(waits), state.epoch());
+                  beginHistory(made, zone, next, zone.info().withWithheld(waits));
                   return new Renewed(zone.apex(), serial(zone), next);
                 })
             .toList();
@@ -69,6 +71,23 @@ final class RestoredZones {
       Overrides.advance(state.zones(), leaps.renew(overrides, null));
     }
     return renewed;
+  }
+
+  /**
+   * A new history has a new digest, which would vouch for whatever the backup holds. So a zone that
+   * does not fit its old digest keeps that, and is withheld until it is replaced.
+   */
+  private static void beginHistory(Island made, Zone zone, int serial, ZoneInfo info) {
+    long epoch = made.state().epoch();
+    Zone built = withSerial(zone, serial);
+    if (ZoneAudit.fits(zone)) {
+      made.ledger().create(built, info, epoch);
+    } else {
+      byte[] digest = zone.head().digest();
+      made.ledger()
+          .install(new Ledger.Copy(built, digest), info, new Head(epoch, 0, new byte[0], digest));
+      made.state().zones().setUnsound(zone.apex(), true);
+    }
   }
 
   static Zone withSerial(Zone zone, int serial) {
