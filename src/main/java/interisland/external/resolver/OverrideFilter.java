@@ -35,7 +35,7 @@ final class OverrideFilter {
                     .anyMatch(
                         each ->
                             each.type() == record.type()
-                                && Arrays.equals(each.data(), record.data()));
+                                && Arrays.equals(each.folded().data(), record.folded().data()));
     return verdict.records().stream().collect(Collectors.groupingBy(Rr::type)).values().stream()
         .anyMatch(set -> set.stream().allMatch(overrides));
   }

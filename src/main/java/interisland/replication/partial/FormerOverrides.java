@@ -35,7 +35,8 @@ public final class FormerOverrides {
     for (Rr record : Overrides.of(replica.zones().snapshot(), name)) {
       byte[] key = key(record);
       long until = replica.elapsed() + 1000L * record.ttl() + GRACE_MS;
-      for (byte[] each : List.of(key, key(name))) {
+      // A resolver may lower the letters that a PTR keeps.
+      for (byte[] each : List.of(key, key(record.folded()), key(name))) {
         store.put(each, Cbor.encode(Math.max(until, until(store, each))));
       }
       for (Page.Row row : Page.read(store, key, Store.after(TABLE), ROWS_SWEPT).rows()) {

@@ -485,6 +485,25 @@ class OutsideTest {
     assertThat(mars.records("time.earth.")).containsExactly("time.earth. 60 IN A 10.0.0.9");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOverrideIsKnownThoughTheResolverLowersItsLetters(boolean ended) {
+    var way = new WayOut(APEX, outside.way(APEX).resolver(), BOUND_MS, 60, 100, List.of(Type.PTR));
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
+    String secret = "time.earth. 300 IN PTR Crew-Clock._ntp._udp.site.";
+    publish("time.earth. 5 IN A 10.0.0.9");
+    override(secret);
+    if (ended) {
+      endOverride("time.earth.");
+    }
+    publish("time.earth. 5 IN A 10.0.0.9", "time.earth. 300 IN PTR crew-clock._ntp._udp.site.");
+    world.scheduler.runFor(100_000);
+    mars.ask("time.earth.");
+    world.scheduler.runFor(100_000);
+    assertThat(status("time.earth.", Type.A)).isEqualTo(Status.OK);
+    assertThat(status("time.earth.", Type.PTR)).isNotEqualTo(Status.OK);
+  }
+
   @Test
   void aSetWithARecordThatNoOverrideHasIsReal() {
     override("time.earth. 300 IN A 10.7.7.7");
