@@ -688,7 +688,7 @@ paths:
           text/plain:
             schema: {type: string}
       responses:
-        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        "200": {description: "Done. With awaits_resume, the primary is not asked until resume.", content: {application/json: {schema: {type: object, properties: {changed: {type: boolean}, awaits_resume: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/primaries/remove:
     post:

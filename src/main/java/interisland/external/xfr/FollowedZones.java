@@ -130,8 +130,13 @@ final class FollowedZones {
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
       }
+      // Before `resume` the order is taken for a repeat, after which no ceiling bound the zone.
+      boolean repeated = old == null && zone.info().barred();
+      if (repeated) {
+        markRestored(zone.apex());
+      }
       if (old == null) {
-        serials.follow(zone);
+        serials.follow(zone, repeated);
         new LastUpdates(replica.store()).forget(zone.apex());
       }
       boolean restated =
@@ -143,7 +148,7 @@ final class FollowedZones {
               replica.island(),
               restated ? source.staleAfterMs() : bound(source),
               confirmedAt,
-              zone.info().behind()));
+              zone.info().behind() || repeated));
     }
   }
 

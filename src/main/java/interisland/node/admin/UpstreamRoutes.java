@@ -81,7 +81,8 @@ public final class UpstreamRoutes implements RouteGroup {
             null);
     OwnZones.checkBound(source.staleAfterMs());
     var _ = orders.give(new UpstreamCommand.Follow(source));
-    call.json(200, Map.of("changed", true));
+    boolean waits = orders.read(() -> island.suffixes().awaitsResume(source.apex()));
+    call.json(200, Map.of("changed", true, "awaits_resume", waits));
   }
 
   private void unfollow(Call call) throws IOException {

@@ -200,13 +200,18 @@ public final class OwnSerials {
     ledger.install(copy, info, new Head(state.epoch(), sequence, new byte[0], copy.digest()));
   }
 
-  /** A zone that the island has numbered begins to follow a primary. */
-  public void follow(Zone zone) {
+  /**
+   * A zone that the island has numbered begins to follow a primary.
+   *
+   * @param again whether it may have done so in a life that was lost
+   */
+  public void follow(Zone zone, boolean again) {
     change(
         zone.apex(),
         record -> {
           record.line = lineOf(zone, record);
           record.hold = null;
+          record.sentWhole |= again;
         });
   }
 

@@ -22,7 +22,7 @@ final class SuffixAlarms {
         resumeDue,
         () ->
             ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s."
-                    + " `interisland resume` lists them. Repeat any later `hide` and `primary remove`,"
+                    + " `interisland resume` lists them. Repeat any later `hide`, `primary add` and `primary remove`,"
                     + " and then `interisland resume` the suffixes that are still this island's, or give --all")
                 .formatted(awaiting));
     show(

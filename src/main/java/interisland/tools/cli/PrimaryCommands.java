@@ -51,7 +51,7 @@ final class PrimaryCommands {
 
     @Override
     JsonNode send() throws IOException {
-      var _ =
+      JsonNode taken =
           upload(
               keyText(),
               "primaries/add",
@@ -65,6 +65,9 @@ final class PrimaryCommands {
               catalog,
               "stale_after_s",
               staleAfterS);
+      if (awaitsResume(taken)) {
+        return taken;
+      }
       output.note("Waiting for " + address + ". The island goes on if you stop this command.");
       while (true) {
         JsonNode row = get("primaries", "zone", zone).path("zones").path(0);
@@ -80,12 +83,20 @@ final class PrimaryCommands {
       return failed(row) ? Main.FAILED : 0;
     }
 
+    private static boolean awaitsResume(JsonNode result) {
+      return result.path("awaits_resume").asBoolean(false);
+    }
+
     private static boolean failed(JsonNode row) {
       return row.isMissingNode() || row.hasNonNull("trouble");
     }
 
     @Override
     String describe(JsonNode row) {
+      if (awaitsResume(row)) {
+        return "%s will follow %s after `interisland resume`. Its names miss until that server confirms them."
+            .formatted(zone, address);
+      }
       return failed(row)
           ? "%s was not copied from %s: %s. The island keeps trying."
               .formatted(zone, address, row.path("trouble").asString("it was removed"))

@@ -68,7 +68,7 @@ final class RestoreCommand implements Callable<Integer> {
     output.result(
         NewEpoch.result(first, renewal),
         () ->
-            "Updates, tickets and orders from after %s are lost. A later `hide` comes back if a data folder or another island knows of it.\n%s%s\nThen start the gateways."
+            "Updates, tickets and orders from after %s are lost.\n%s%s\nThen start the gateways."
                 .formatted(
                     Instant.ofEpochMilli(label.takenAt()),
                     NewEpoch.report(first, renewal),

@@ -65,7 +65,7 @@ final class ResumeCommand extends Order {
         These suffixes wait: %s
         Hidden from other islands: %s%s%s
 
-        Repeat each `hide` and `primary remove` that is missing above. Then run
+        Repeat each `hide`, `primary add` and `primary remove` that is missing above. Then run
           interisland resume --all
         or name only the suffixes that are still this island's."""
         .formatted(

@@ -207,7 +207,7 @@ final class ZoneCommands {
         names = "--updates",
         negatable = true,
         description =
-            "With --no-updates the zone is kept in files alone: it refuses updates, and any file may be loaded.")
+            "With --no-updates the zone is kept in files alone: it refuses updates, and a file needs no base.")
     private @Nullable Boolean updates;
 
     @Option(
@@ -238,10 +238,7 @@ final class ZoneCommands {
       }
       if (updates != null) {
         lines.add(
-            zone
-                + (updates
-                    ? " takes updates."
-                    : " refuses updates, and any file may be loaded into it."));
+            zone + (updates ? " takes updates." : " refuses updates, and its files need no base."));
       }
       if (incremental) {
         lines.add("Secondaries may get " + zone + " in steps.");
