@@ -123,6 +123,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
+| [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
 | [record-false-alarms](record-false-alarms.md) | two reports of lost and repeated updates that were the judge's fault |
@@ -539,6 +540,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move-unheard-after-restore` | open | [notes](bugs/restored_old_origin_shows_older_serial.md) |
 | `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
+| `unsound-copy-stalls-feed` | open | [notes](checking-ceilings-and-bases.md#the-stall) |
+| `restore_before_primary_add_lowers_serial` | fixed | [notes](checking-ceilings-and-bases.md#a-primary-that-the-backup-does-not-know) |
 | `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |

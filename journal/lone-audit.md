@@ -27,7 +27,7 @@ It writes nothing while all is well. Islands of two or more do not run it.
 
 - A wrong record is served until the next check.
 - The store's rows have no digest of their own, and partial replicas are not checked.
-- A bug that changes the records and the digest alike leaves no evidence. Nor does a restore, which digests each own zone anew.
+- A bug that changes the records and the digest alike leaves no evidence. A restore, which digests each own zone anew, at first did the same; it now [checks the old digest](checking-ceilings-and-bases.md#a-restore-vouched-for-a-wrong-record).
 
 ## Tests
 

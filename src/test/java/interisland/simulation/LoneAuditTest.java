@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -103,6 +104,30 @@ class LoneAuditTest {
     }
     assertWithheld(earth);
     assertThat(SideZones.lookUp(earth, Name.of("www.other.earth.")).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @KnownBug("unsound-copy-stalls-feed")
+  void aCopyOfAnUnsoundZoneHoldsUpNoOtherZone() {
+    subscribe(OTHER);
+    subscribe(EARTH);
+    spoil(earth);
+    Site site = world.site("earth");
+    site.restore(backUp(), site.machines(), 0);
+    world.run(PATIENCE_MS);
+    world.await(mars.gateway().island().state().propose(new FeedCommand.Adopt("earth")));
+    world.run(PATIENCE_MS);
+    assertThat(add(OTHER).count()).isOne();
+    world.run(10 * PATIENCE_MS);
+    assertThat(SideZones.lookUp(mars, RIGHT.owner()).records()).doesNotContain(WRONG);
+    assertThat(SideZones.lookUp(mars, Name.of("new.other.earth.")).status())
+        .as("unsound-copy-stalls-feed")
+        .isEqualTo(Status.OK);
+  }
+
+  private void subscribe(Name apex) {
+    var order = new FeedCommand.Subscribe(List.of(new ZonePattern(apex)));
+    world.await(mars.gateway().island().state().propose(order));
   }
 
   private void spoil(Machine node) {
