@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.TextParseException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteCapability;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
 /** An absolute domain name in lower-case, uncompressed wire form. It sorts in DNSSEC order. */
 @JsonSerialize(using = Name.Writer.class)
+@JsonDeserialize(keyUsing = Name.KeyReader.class)
 public final class Name implements Comparable<Name> {
   public static final int MAX_BYTES = 255;
   public static final int MAX_LABEL_BYTES = 63;
@@ -79,6 +83,14 @@ public final class Name implements Comparable<Name> {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   private static Name read(Object value) {
     return value instanceof byte[] bytes ? fromWire(bytes) : of(value.toString());
+  }
+
+  /** As the key of a map, a name is always text. */
+  static final class KeyReader extends KeyDeserializer {
+    @Override
+    public Name deserializeKey(String key, DeserializationContext context) {
+      return of(key);
+    }
   }
 
   /** Writes the wire form in CBOR, and text in JSON. */

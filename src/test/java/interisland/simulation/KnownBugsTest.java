@@ -3,27 +3,17 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.dtn.directory.DirectoryCommand;
-import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
-import interisland.origin.zones.OwnZoneCommand;
 import interisland.simulation.Blueprint.Hours;
-import interisland.ticket.Question;
 import interisland.zone.Zone;
-import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
-import interisland.zone.lookup.Answer;
-import interisland.zone.lookup.Lookup;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,8 +23,6 @@ import org.xbill.DNS.Type;
 /** Open bugs that show in whole gateways. Each test asserts what is right. */
 class KnownBugsTest {
   private static final Name EARTH = Name.of("earth.");
-  private static final Name CHILD = Name.of("child.earth.");
-  private static final Name WWW = Name.of("www.earth.");
 
   private World world;
 
@@ -84,37 +72,6 @@ class KnownBugsTest {
         .isGreaterThan(left / 2);
   }
 
-  /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
-  @Test
-  @KnownBug("removed-before-the-move")
-  void aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove() {
-    Name kept = Name.of("luna.");
-    var own = List.of(new OwnZone(zone(CHILD, 1), World.DAY));
-    world =
-        new World(
-                linked(island("earth", 1), island("mars", 1, "earth.", "*.earth."))
-                    .island(
-                        new Blueprint.Island("luna", 1, List.of(kept, CHILD), own, List.of(), true))
-                    .link("luna", "mars", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(10_000);
-    Name name = Name.of("www." + CHILD);
-    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
-
-    world.space.cutOff("earth", true);
-    Party old = world.federation().party("luna");
-    Party luna = new Party("luna", old.number(), old.kind(), List.of(kept), old.keys());
-    order(
-        "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(luna), List.of()), false, false));
-    order("luna", new OwnZoneCommand.Remove(CHILD));
-    world.run(10_000);
-    assertThat(status("mars", name))
-        .as("removed-before-the-move")
-        .isIn(Answer.Status.OK, Answer.Status.MISS);
-  }
-
   /** The one peer that runs cannot outvote it. */
   @Test
   @KnownBug("fast-clock-delays-start")
@@ -132,29 +89,9 @@ class KnownBugsTest {
     assertThat(served).as("fast-clock-delays-start").isTrue();
   }
 
-  private Path backUp() {
-    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
-      return Operator.copy(pinned.folder());
-    }
-  }
-
-  private void order(String island, Command<?> command) {
-    world.await(gateway(island).island().state().propose(command));
-  }
-
-  private Answer.Status status(String island, Name name) {
-    Zones zones = gateway(island).fence().latest().zones();
-    return Lookup.answer(zones, name, Type.A, world.now()).status();
-  }
-
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
-  }
-
-  private Answer lookUp(Machine machine) {
-    Zones zones = world.await(machine.gateway().fence().read()).zones();
-    return Hosts.lookUp(machine, zones, new Question(WWW, Type.A, false));
   }
 
   private long sequenceAtMars() {

@@ -34,8 +34,8 @@ final class Trial {
   private static final int STORY_ODDS = 4;
 
   /**
-   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, and three to an
-   * {@link Absence}.
+   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
+   * Absence}, and two to a {@link Shuffle}.
    */
   private static final int EXTREMES_EVERY = 25;
 
@@ -95,7 +95,7 @@ final class Trial {
             () -> new Catalog(sideZones, servers),
             () -> new Overriding(sideZones),
             () -> new Delegating(sideZones),
-            () -> new Filing(this, sideZones))) {
+            () -> new Filing(this, sideZones, sideZones.pick(world.sites())))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());
       }
@@ -152,6 +152,7 @@ final class Trial {
         case 6, 7 -> new Blackout(this).play();
         case 11, 12 -> freshness.playFastClocks();
         case 8, 9, 10 -> new Absence(this).play();
+        case 13, 14 -> new Shuffle(this, sideZones).play();
         default -> {}
       }
       new Convergence(this).await(() -> {});

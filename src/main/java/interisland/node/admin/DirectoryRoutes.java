@@ -8,6 +8,7 @@ import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.federation.plan.Plan;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
@@ -135,12 +136,20 @@ public final class DirectoryRoutes implements RouteGroup {
       return new Federation(
           federation.parties(),
           federation.contacts(),
-          new TreeMap<>(Map.copyOf(federation.versions())));
+          new TreeMap<>(Map.copyOf(federation.versions())),
+          checked(given.titles()));
     } catch (NullPointerException _) {
       throw new Refusal(
           Refusal.Reason.INVALID,
           "the body lacks a field; it has the form that GET /v1/admin/federation gives");
     }
+  }
+
+  private static List<Title> checked(List<Title> titles) {
+    if (!titles.stream().allMatch(Title::isValid)) {
+      throw new Refusal(Refusal.Reason.INVALID, "a suffix's deed or offers are not valid");
+    }
+    return titles;
   }
 
   private void outlook(Call call) throws IOException {

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Timeline;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
@@ -27,28 +29,16 @@ final class Publisher {
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  /**
-   * Hidden, closed and held zones that changed in it. No subscriber will ever release their
-   * history.
-   */
+  /** Hidden and closed zones that changed in it. No subscriber will ever release their history. */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;
 
-  /** The zones for which a {@linkplain Listing#mark mark} stands until they may be published. */
-  private final Predicate<Name> held;
-
-  /** The zones that leave a {@linkplain Listing#mark mark} when they go. */
-  private final Predicate<Name> marked;
+  private final Supplier<Tenures> tenures;
 
   Publisher(
-      Context context,
-      Heartbeats heartbeats,
-      Predicate<Name> hidden,
-      Predicate<Name> held,
-      Predicate<Name> marked) {
-    this.held = held;
-    this.marked = marked;
+      Context context, Heartbeats heartbeats, Predicate<Name> hidden, Supplier<Tenures> tenures) {
+    this.tenures = tenures;
     this.hidden = hidden;
     this.context = context;
     this.heartbeats = heartbeats;
@@ -64,8 +54,8 @@ final class Publisher {
 
   void replaced(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
-    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex, listing);
-    if (!staysMarked && (listing != null || ownZone(apex) != null || closes(apex))) {
+    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex);
+    if (!staysMarked && (listing != null || ownZone(apex) != null || needsMark(apex))) {
       replaced.add(apex);
     }
   }
@@ -93,14 +83,16 @@ final class Publisher {
   boolean isMislisted(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
     return listing == null
-        ? ownZone(apex) != null || closes(apex)
-        : listing.hasMoved() ? !needsMark(apex, listing) : ownZone(apex) == null;
+        ? ownZone(apex) != null || needsMark(apex)
+        : listing.hasMoved() ? !needsMark(apex) : ownZone(apex) == null;
   }
 
-  private boolean needsMark(Name apex, @Nullable Listing old) {
-    return ownZone(apex) != null
-        ? held.test(apex)
-        : closes(apex) || (old != null && marked.test(apex));
+  private boolean needsMark(Name apex) {
+    return ownZone(apex) == null
+        && (closes(apex)
+            || (tenures.get().awaited().containsKey(apex)
+                && !hidden.test(apex)
+                && !context.suffixes().isClosed(apex)));
   }
 
   /**
@@ -114,7 +106,7 @@ final class Publisher {
             || (suffixes.bars(apex)
                 && !suffixes.isClosed(apex.parent())
                 && !hidden.test(apex)
-                && context.island().equals(context.directory().federation().owner(apex))));
+                && context.island().equals(tenures.get().deeds().holder(apex))));
   }
 
   void changed(Feed own, Name apex) {
@@ -122,12 +114,18 @@ final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
-    } else if (hidden.test(apex)
-        || context.suffixes().isClosed(apex)
-        || (listing != null && held.test(apex))) {
+    } else if (hidden.test(apex) || context.suffixes().isClosed(apex)) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
+    }
+  }
+
+  /** Makes a heartbeat if the list no longer says which deeds the island holds. */
+  void listDeeds(Feed own) {
+    if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
+        .equals(own.state.deeds)) {
+      beat(own);
     }
   }
 
@@ -177,19 +175,20 @@ final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
-        Listing now = listing(++own.state.lastZoneId, zone);
-        listed.add(held.test(apex) ? now.mark(now.id(), epoch, context.replica().time()) : now);
-      } else if (needsMark(apex, old)) {
+        listed.add(listing(++own.state.lastZoneId, zone));
+      } else if (needsMark(apex)) {
         long id = ++own.state.lastZoneId;
         long now = context.replica().time();
-        listed.add(old == null ? Listing.markAt(id, apex, epoch, now) : old.mark(id, epoch, now));
+        listed.add(Listing.markAt(id, apex, epoch, now));
       }
     }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     long number = own.state.beat.number() + 1;
     Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
-    byte[] root = own.timeline.rootWith(own.catalog.rootAfter(change), news);
+    var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
+    byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.state.deeds);
+    byte[] root = own.timeline.rootWith(listRoot, news);
     own.timeline.take(
         news, Math.max(context.replica().time(), own.timeline.heard()), own.state.version + 1);
     heartbeats.take(

@@ -120,6 +120,7 @@ public final class Asking {
 
   public void suffixesMoved() {
     origins.values().forEach(leftovers::endLost);
+    leftovers.followHeirs();
   }
 
   public void zoneChanged(Name apex) {

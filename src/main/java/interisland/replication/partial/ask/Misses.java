@@ -8,6 +8,7 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.MergedNames;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -18,8 +19,11 @@ public final class Misses {
   /** The zone that a missing name must come into. */
   public static @Nullable Zone source(Zones zones, Name anchor) {
     Zone zone = zones.enclosing(anchor);
-    boolean shown = zone != null && !zone.info().withheld();
-    Zone resolver = zone != null && shown ? Delegations.resolving(zones, zone, anchor) : null;
+    if (zone == null) {
+      return MergedNames.beyond(zones, anchor);
+    }
+    boolean shown = !zone.info().withheld();
+    Zone resolver = shown ? Delegations.resolving(zones, zone, anchor) : null;
     return resolver == null ? zone : resolver;
   }
 
@@ -87,7 +91,8 @@ public final class Misses {
 
   /** The name's zone is between two origins, so there is nobody to ask yet. */
   public static boolean isAwaited(Zones zones, Name anchor) {
-    return zones.isAwaited(anchor.wire(), anchor.length(), zones.enclosing(anchor));
+    Claim claim = zones.claim(anchor);
+    return claim != null && claim.awaited() && zones.enclosing(anchor) == null;
   }
 
   public static @Nullable String islandOf(Zones zones, Name anchor) {
