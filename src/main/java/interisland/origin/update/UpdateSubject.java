@@ -201,6 +201,11 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
               + apex
               + " is held back, as this island was formed again; see `interisland status`");
     }
+    if (zone.info().unsound()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the records of " + apex + " do not fit their digest; see `interisland status`");
+    }
     if (followsPrimary.test(apex)) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
