@@ -193,6 +193,8 @@ paths:
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
+        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -221,8 +223,9 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or that undoes updates."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base is not the last update."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -243,12 +246,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/set:
     post:
-      summary: Set a zone's staleness bound
+      summary: Change a zone's settings
       x-access: zone-admin
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: stale_after_s, in: query, required: true, schema: {type: integer}, description: "The bound."}
+        - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound."}
+        - {name: updates, in: query, schema: {type: boolean}, description: "If false, the zone refuses updates, and a load needs no base."}
+        - {name: incremental, in: query, schema: {type: boolean}, description: "Send secondaries steps again, after a restore."}
       responses:
         "200":
           description: Done.
@@ -259,6 +264,8 @@ paths:
                 properties:
                   zone: {type: string}
                   stale_after_s: {type: integer}
+                  updates: {type: boolean}
+                  incremental: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/export:
     get:
@@ -267,27 +274,8 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: Export-Receipt, in: header, schema: {type: string}, description: "With any value: the export counts for the removal of a moved zone only once the reply's header of this name, if it has one, is given to zones/exported."}
       responses:
         "200": {description: "Done.", content: {text/dns: {}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/admin/zones/exported:
-    post:
-      summary: Confirm that an export has been written
-      x-access: zone-admin
-      security: [{token: []}]
-      parameters:
-        - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: receipt, in: query, required: true, schema: {type: string}, description: "The export's Export-Receipt header."}
-      responses:
-        "200":
-          description: Done.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  zone: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/zones/remove:
     post:
@@ -296,7 +284,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Remove a zone that has moved, though it took updates after its last export."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Remove a zone that has moved away now, before its new island lists it."}
       responses:
         "200":
           description: Done.
@@ -307,6 +295,9 @@ paths:
                 properties:
                   zone: {type: string}
                   serial: {type: integer}
+                  kept: {type: boolean, description: "The zone has moved away, and stays until its new island lists it."}
+                  gone: {type: boolean, description: "The zone has moved away, and had gone from here already."}
+                  given_up: {type: boolean, description: "The zone was only awaited here, so it has no serial."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/history:
     get:
@@ -429,7 +420,7 @@ paths:
   /v1/admin/resume:
     get:
       summary: What a restored island would serve, publish and follow again
-      x-access: admin
+      x-access: island-admin
       security: [{token: []}]
       responses:
         "200":
@@ -447,7 +438,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Serve and publish a restored island's own zones again
-      x-access: admin
+      x-access: island-admin
       security: [{token: []}]
       parameters:
         - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits. Give either this or `suffixes`."}
@@ -927,6 +918,26 @@ paths:
                 properties:
                   members: {type: array, items: {$ref: "#/components/schemas/Member"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/supersede:
+    post:
+      summary: Give every gateway new ceilings, before a backup that voids all earlier ones
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: serials, in: query, schema: {type: string}, description: "ZONE=N for each zone that is about to jump, with commas between."}
+      responses:
+        "200": {description: "Every member has them.", content: {application/json: {schema: {type: object, properties: {round: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/superseded:
+    post:
+      summary: Let serials use the new ceilings, once that backup is saved
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: round, in: query, required: true, schema: {type: integer}, description: "From the first call."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup:
     get:
       summary: Save the island, with its private keys
@@ -1104,6 +1115,7 @@ components:
         parties: {type: array, items: {$ref: "#/components/schemas/Party"}}
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}}
         versions: {type: object}
+        titles: {type: array, items: {type: object}, description: "The deed and the open offers of each suffix that was ever offered. Left out if there are none."}
     Party:
       description: "kind is ISLAND, RELAY or AGENT."
       type: object

@@ -3,7 +3,6 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryDisk;
@@ -23,11 +22,12 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.origin.serial.ReusedSerials;
+import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.CeilingCommand.Jump;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
-import interisland.origin.zones.Endings;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.AdoptionLoss;
 import interisland.replication.feed.FeedCommand;
@@ -345,6 +345,7 @@ class EarlierLifeTest {
 
     assertThat(alarms("mars")).contains("new-epoch");
     assertThat(serial("earth")).isEqualTo(Integer.MAX_VALUE + 1000);
+    order("earth", new OwnZoneCommand.AllowSteps(EARTH));
     assertThat(isReused(serial("earth"))).isFalse();
   }
 
@@ -361,6 +362,7 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::start);
     world.run(120_000);
 
+    order("earth", new OwnZoneCommand.AllowSteps(EARTH));
     assertThat(List.of(1278, 1280, reached)).allMatch(this::isReused);
     assertThat(isReused(reached + 1)).isFalse();
     assertThat(serial("earth")).isEqualTo(100_001_280);
@@ -371,15 +373,15 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     Path backup = backUp();
     assertThat(setSerial(1280)).isNull();
-    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.NONE);
+    assertThat(isReused(1280)).isFalse();
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
-    assertThat(reuseOf(1280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+    assertThat(isReused(1280)).isTrue();
   }
 
-  private ReusedSerials.Reuse reuseOf(int serial) {
+  private boolean isReused(Name apex, int serial) {
     var earth = gateway("earth").island();
-    return new Endings(earth.state(), earth.ledger()).reuseOf(EARTH, serial);
+    return new OwnSerials(earth.state(), earth.ledger()).isReused(apex, serial);
   }
 
   @Test
@@ -388,8 +390,7 @@ class EarlierLifeTest {
     Site earth = world.site("earth");
     earth.restore(backUp(), earth.machines(), 1000, Map.of(EARTH, 300));
     world.run(40_000);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), EARTH, 305))
-        .isEqualTo(ReusedSerials.Reuse.POSSIBLE);
+    assertThat(isReused(EARTH, 305)).isTrue();
   }
 
   @ParameterizedTest
@@ -400,8 +401,7 @@ class EarlierLifeTest {
       restore(backUp());
     }
     add(SHOP, 1, true);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 3))
-        .isEqualTo(restored ? ReusedSerials.Reuse.POSSIBLE : ReusedSerials.Reuse.NONE);
+    assertThat(isReused(SHOP, 3)).isEqualTo(restored);
   }
 
   @Test
@@ -411,9 +411,8 @@ class EarlierLifeTest {
       add(SHOP, serial, true);
       order("earth", new OwnZoneCommand.Remove(SHOP));
     }
-    var store = gateway("earth").island().state().store();
-    assertThat(ReusedSerials.of(store, SHOP, 50)).isEqualTo(ReusedSerials.Reuse.KNOWN);
-    assertThat(ReusedSerials.of(store, SHOP, 51)).isEqualTo(ReusedSerials.Reuse.NONE);
+    assertThat(isReused(SHOP, 50)).isTrue();
+    assertThat(isReused(SHOP, 51)).isFalse();
   }
 
   @Test
@@ -432,7 +431,7 @@ class EarlierLifeTest {
     follow(EARTH);
     restore(backUp());
     order("earth", new UpstreamCommand.Rewind(ALL));
-    assertThat(reuseOf(280)).isEqualTo(ReusedSerials.Reuse.UNLIKELY);
+    assertThat(isReused(280)).isTrue();
 
     order("earth", new UpstreamCommand.Unfollow(EARTH, false));
     world.run(1000);
@@ -445,8 +444,8 @@ class EarlierLifeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1005", "true, 1006"})
-  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped, int expected) {
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatItBeganToFollowAfterTheRestore(boolean dropped) {
     start(Neighbour.NOTHING);
     restore(backUp());
     copy(SHOP, 5);
@@ -455,7 +454,7 @@ class EarlierLifeTest {
       add(SHOP, 1);
     }
     world.run(1000);
-    assertThat(serialOf(SHOP)).isEqualTo(expected);
+    assertThat(serialOf(SHOP)).isEqualTo(1005);
   }
 
   @Test
@@ -553,6 +552,7 @@ class EarlierLifeTest {
     add(SHOP, 500_000_000);
     world.run(20_000);
     restore(backup);
+    makeRoom(SHOP, (int) 2_600_000_000L);
     add(SHOP, (int) 2_600_000_000L);
     assertThat(serialOf(SHOP)).isEqualTo((int) 2_600_000_000L);
   }
@@ -570,6 +570,7 @@ class EarlierLifeTest {
     Path backup = backUp();
     add(SHOP, 1);
     int shown = (int) 2_300_000_000L;
+    makeRoom(SHOP, shown);
     assertThat(setSerial(SHOP, shown)).isNull();
     world.run(40_000);
     world.site("mars").machines().forEach(Machine::kill);
@@ -596,12 +597,12 @@ class EarlierLifeTest {
     world.site("mars").machines().forEach(Machine::kill);
     restore(backup);
     assertThat(setSerial(SHOP, 5010)).isNull();
-    giveMars(true, SHOP);
+    giveMars(SHOP);
+    world.run(1000);
     hearMars();
 
     assertThat(serialOf(SHOP)).isEqualTo(5010);
-    assertThat(ReusedSerials.of(gateway("earth").island().state().store(), SHOP, 5050))
-        .isEqualTo(ReusedSerials.Reuse.KNOWN);
+    assertThat(isReused(SHOP, 5050)).isTrue();
   }
 
   @ParameterizedTest
@@ -610,7 +611,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path before = backUp();
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     Path backup = knownToTheBackup ? backUp() : before;
     byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
@@ -621,11 +622,12 @@ class EarlierLifeTest {
     restore(backup);
     world.site("earth").machines().forEach(Machine::kill);
     world.start();
+    world.run(2000);
     assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
-    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
 
     if (undone) {
-      giveMars(false);
+      giveMars();
       world.run(20_000);
     }
     assertThat(order("earth", new Rewind(ALL))).isEmpty();
@@ -634,7 +636,7 @@ class EarlierLifeTest {
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     world.run(20_000);
-    assertThat(alarms("earth")).doesNotContain("moved-before-restore", "formed-again");
+    assertThat(alarms("earth")).doesNotContain("zone-moved", "formed-again");
     if (undone) {
       add(SHOP, 5000);
       world.run(1000);
@@ -647,17 +649,18 @@ class EarlierLifeTest {
   void itStillMissesWhenItsSuffixReturnsUntilItIsAddedAgain(boolean restoredAgain) {
     restore(backUpAndShowShopAtMarsSerial());
 
-    giveMars(false);
+    giveMars();
     world.run(20_000);
     if (restoredAgain) {
       restore(backUp());
     }
     assertThat(shownSerialsOfShop()).isEmpty();
-    assertThat(alarms("earth")).contains("moved-before-restore").doesNotContain("formed-again");
+    assertThat(alarms("earth")).contains("zone-moved").doesNotContain("formed-again");
     assertThat(setSerial(SHOP, 2)).hasMessageContaining("this island was restored");
 
     order("earth", new OwnZoneCommand.Remove(SHOP));
     add(SHOP, 5000);
+    order("earth", new FeedCommand.Publish(List.of(new ZonePattern(SHOP))));
     order("mars", new OwnZoneCommand.Remove(SHOP));
     order("mars", new FeedCommand.Adopt("earth"));
     world.run(40_000);
@@ -682,17 +685,15 @@ class EarlierLifeTest {
   }
 
   @Test
-  @KnownBug("move-unheard-after-restore")
   void norIfItsSuffixReturnsBeforeThat() {
     Path backup = backUpAndShowShopAtMarsSerial();
-    giveMars(false);
+    giveMars();
     world.run(20_000);
 
     restore(backup);
 
-    assertThat(shownSerialsOfShop())
-        .as("move-unheard-after-restore")
-        .allMatch(serial -> Serials.isAtLeast(serial, 5000));
+    assertThat(shownSerialsOfShop()).isEmpty();
+    assertThat(alarms("earth")).contains("zone-moved");
   }
 
   /** The backup is from before the zone moved to Mars. */
@@ -700,7 +701,7 @@ class EarlierLifeTest {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     Path backup = backUp();
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     byte[] part = CopyCodec.encode(zone(SHOP, 5000)).next();
     order("mars", new OwnZoneCommand.Add(SHOP, 1, 0, part, true, World.DAY, false));
@@ -712,14 +713,14 @@ class EarlierLifeTest {
   }
 
   @Test
-  void oneThatMovesAwayAfterItIsServed() {
+  void soDoesOneThatMovesAwayAfterIt() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);
     restore(backUp());
-    giveMars(false, SHOP);
+    giveMars(SHOP);
     world.run(20_000);
     assertThat(alarms("earth")).contains("zone-moved");
-    assertThat(statusOfShop()).isEqualTo(Answer.Status.OK);
+    assertThat(statusOfShop()).isEqualTo(Answer.Status.MISS);
   }
 
   private Answer.Status statusOfShop() {
@@ -737,13 +738,13 @@ class EarlierLifeTest {
     return Lookup.answer(gateway("earth").fence().latest().zones(), SHOP, Type.SOA, world.now());
   }
 
-  private void giveMars(boolean local, Name... more) {
+  private void giveMars(Name... more) {
     Party mars = gateway("earth").island().directory().federation().party("mars");
     List<Name> suffixes = Stream.concat(Stream.of(Name.of("mars.")), Stream.of(more)).toList();
     Party heir = new Party("mars", mars.number(), mars.kind(), suffixes, mars.keys(), true);
     order(
         "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, local));
+        new DirectoryCommand.Introduce(new Federation(List.of(heir), List.of()), false, false));
   }
 
   private void hearMars() {
@@ -857,6 +858,13 @@ class EarlierLifeTest {
     world.run(40_000);
   }
 
+  /** This voids the backups so far. */
+  private void makeRoom(Name apex, int serial) {
+    long round = order("earth", new CeilingCommand.Supersede(List.of(new Jump(apex, serial))));
+    world.run(1000);
+    order("earth", new CeilingCommand.Superseded(round));
+  }
+
   private void add(Name apex, int serial) {
     add(apex, serial, false);
   }
@@ -876,7 +884,7 @@ class EarlierLifeTest {
   }
 
   private boolean isReused(int serial) {
-    return ReusedSerials.has(gateway("earth").island().state().store(), EARTH, serial);
+    return isReused(EARTH, serial);
   }
 
   private void ask(String island) {

@@ -6,18 +6,12 @@ import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
-import interisland.dtn.directory.DirectoryCommand;
-import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.node.gateway.Restoration;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
-import interisland.origin.zones.OwnZoneCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
@@ -86,53 +80,6 @@ class KnownBugsTest {
         .isGreaterThan(left / 2);
   }
 
-  /** Earth takes Luna's suffix in a blackout. Mars hears only of the removal. */
-  @Test
-  @KnownBug("removed-before-the-move")
-  void aZoneIsNotDeniedThoughItsOldOriginRemovesItBeforeItHearsOfTheMove() {
-    Name kept = Name.of("luna.");
-    var own = List.of(new OwnZone(zone(CHILD, 1), World.DAY));
-    world =
-        new World(
-                linked(island("earth", 1), island("mars", 1, "earth.", "*.earth."))
-                    .island(
-                        new Blueprint.Island("luna", 1, List.of(kept, CHILD), own, List.of(), true))
-                    .link("luna", "mars", Hours.ALWAYS, 2_000_000, 100, Noise.NONE),
-                1)
-            .start();
-    world.run(10_000);
-    Name name = Name.of("www." + CHILD);
-    assertThat(status("mars", name)).isEqualTo(Answer.Status.OK);
-
-    world.space.cutOff("earth", true);
-    Party old = world.federation().party("luna");
-    Party luna = new Party("luna", old.number(), old.kind(), List.of(kept), old.keys());
-    order(
-        "earth",
-        new DirectoryCommand.Introduce(new Federation(List.of(luna), List.of()), false, false));
-    order("luna", new OwnZoneCommand.Remove(CHILD));
-    world.run(10_000);
-    assertThat(status("mars", name))
-        .as("removed-before-the-move")
-        .isIn(Answer.Status.OK, Answer.Status.MISS);
-  }
-
-  @Test
-  @KnownBug("K23")
-  void aRestoreShowsNoOlderSerialBeforeItHearsANeighbour() {
-    start(1);
-    Path backup = backUp();
-    long backedUpAt = world.now();
-    int shown = 500_000_000;
-    raiseSerial(shown);
-
-    world.space.cutOff("mars", true);
-    Site earth = world.site("earth");
-    earth.restore(backup, earth.machines(), Restoration.leapAfter(world.now() - backedUpAt));
-    world.run(40_000);
-    assertThat(shownSerials()).as("K23").allMatch(serial -> Serials.isAtLeast(serial, shown));
-  }
-
   /** The one peer that runs cannot outvote it. */
   @Test
   @KnownBug("fast-clock-delays-start")
@@ -168,21 +115,6 @@ class KnownBugsTest {
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);
-  }
-
-  private void raiseSerial(int serial) {
-    apply(new Transaction(EARTH, List.of(), List.of(zone(EARTH, serial).soa())));
-    world.run(10_000);
-    assertThat(shownSerials()).containsExactly(serial);
-    assertThat(sequenceAtMars()).isOne();
-  }
-
-  /** Empty if Earth withholds its zone. */
-  private List<Integer> shownSerials() {
-    Answer answer = lookUp(machine("earth"));
-    return answer.status() == Answer.Status.OK
-        ? List.of(answer.zones().getFirst().serial())
-        : List.of();
   }
 
   private Answer lookUp(Machine machine) {

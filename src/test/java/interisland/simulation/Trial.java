@@ -34,10 +34,13 @@ final class Trial {
   private static final int STORY_ODDS = 4;
 
   /**
-   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, and three to an
-   * {@link Absence}.
+   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
+   * Absence}, and two to a {@link Shuffle}.
    */
   private static final int EXTREMES_EVERY = 25;
+
+  /** So many of those seeds end with a {@link Rollback}, once all else has been judged. */
+  private static final int ROLLBACKS = 3;
 
   final Layout layout;
   final World world;
@@ -46,6 +49,7 @@ final class Trial {
   final Requests requests;
   final Faults faults;
   final Operator operator;
+  final GivenSerials givenSerials;
   final Resumption resumption;
   final List<Story> stories = new ArrayList<>();
   private final SideZones sideZones;
@@ -64,6 +68,8 @@ final class Trial {
     histories = new Histories(world, layout, referee);
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
+    givenSerials = new GivenSerials(referee);
+    histories.mayMeetCeiling = givenSerials::mayRefuse;
     operator = new Operator(this);
     resumption = new Resumption(this);
     this.seed = seed;
@@ -88,7 +94,8 @@ final class Trial {
             () -> new Hiding(sideZones),
             () -> new Catalog(sideZones, servers),
             () -> new Overriding(sideZones),
-            () -> new Delegating(sideZones))) {
+            () -> new Delegating(sideZones),
+            () -> new Filing(this, sideZones))) {
       if (sideZones.random.nextInt(STORY_ODDS) == 0) {
         stories.add(story.get());
       }
@@ -99,6 +106,7 @@ final class Trial {
             machine.gateway().callOut(servers.dialer(machine.site));
           }
           histories.watch(machine);
+          givenSerials.watch(machine);
           hosts(machine.site).bars.watch(machine);
         };
     histories.saved =
@@ -142,11 +150,17 @@ final class Trial {
         case 5 -> new Extremes(this).hotWildcard();
         case 6, 7 -> new Blackout(this).play();
         case 8, 9, 10 -> new Absence(this).play();
+        case 11, 12 -> new Shuffle(this, sideZones).play();
         default -> {}
       }
       new Convergence(this).await(() -> {});
       agreements.forEach(Agreement::compareStores);
       world.run(0);
+      if (Math.floorMod(seed, EXTREMES_EVERY) >= EXTREMES_EVERY - ROLLBACKS) {
+        new Rollback(this, sideZones).play();
+        agreements.forEach(Agreement::compareStores);
+        world.run(0);
+      }
     } catch (Violation violation) {
       throw violation;
     } catch (RuntimeException | AssertionError e) {

@@ -8,10 +8,14 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
+          new SerialsStep(), //
+          new ReceiptsStep(), //
           new StreamsStep(), //
           new SessionsStep(), //
           new RequestsStep(), //
           new HidingStep(), //
+          new DeedsStep(), //
+          new TimelineStep(), //
           new RelayStep());
 
   private Steps() {}

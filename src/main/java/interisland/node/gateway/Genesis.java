@@ -16,8 +16,8 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
-import interisland.origin.serial.RestoredSerials;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.Leaps;
+import interisland.origin.zones.LastUpdates;
 import interisland.replication.feed.Feeds;
 import interisland.replication.feed.SeedZone;
 import interisland.zone.Admission;
@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -110,8 +111,8 @@ public record Genesis(
                       .create(
                           leap == 0
                               ? zone.built()
-                              : Restoration.withSerial(
-                                  zone.built(), Restoration.serial(zone.built()) + leap),
+                              : RestoredZones.withSerial(
+                                  zone.built(), RestoredZones.serial(zone.built()) + leap),
                           new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
                           epoch));
           if (leap != 0) {
@@ -123,14 +124,17 @@ public record Genesis(
             seed(made.feeds(), seededWith);
           }
           if (leap != 0) {
-            for (OwnZone zone : zones) {
-              RestoredSerials.note(
-                  made.state(), zone.built().apex(), null, Restoration.serial(zone.built()) + leap);
-            }
             made.transport().restored();
             made.feeds().restored();
             made.tickets().restored();
-            new Endings(made.state(), made.ledger()).leap(leap);
+            new Leaps(made.state(), made.ledger()).rebuilt(leap);
+          } else {
+            Zones founded = made.state().zones().snapshot();
+            LastUpdates files = new LastUpdates(store);
+            zones.forEach(
+                zone ->
+                    files.added(
+                        requireNonNull(founded.get(zone.built().apex())), Optional.empty()));
           }
           orders.forEach(made.state()::applyAtFounding);
           made.state().finishEntry();

@@ -7,11 +7,13 @@ import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Stamp;
+import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
@@ -21,7 +23,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -181,11 +182,8 @@ final class FeedSender {
     }
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
-    long hideOrders = feed.state.hideOrders;
-    long nextZoneId = feed.state.nextZoneId;
-    Numberings numberings =
-        complete || feed.catalog.isReshapedAfter(listSent) ? feed.numberings() : Numberings.NONE;
-    List<Long> ceded = ceded(feed);
+    Timeline.News timeline = feed.timeline.since(listSent);
+    ListedDeeds deeds = feed.state.deedsVersion > listSent ? feed.state.deeds : null;
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -200,23 +198,9 @@ final class FeedSender {
               complete,
               entries,
               delisted,
-              hideOrders,
-              nextZoneId,
-              numberings,
-              ceded);
+              timeline,
+              deeds);
         });
-  }
-
-  private List<Long> ceded(Feed feed) {
-    if (!feed.own) {
-      return new CededListings(context.store(), feed.origin).ids();
-    }
-    return registry.get().moves.ceded.stream()
-        .map(feed.catalog::get)
-        .filter(Objects::nonNull)
-        .map(Listing::id)
-        .sorted()
-        .toList();
   }
 
   /** Takes the due zones in turn until a segment is full, and notes those that are owed a copy. */
@@ -362,6 +346,8 @@ final class FeedSender {
       }
     }
     long epoch = feed.epoch();
+    Stamp listed = feed.timeline.last();
+    Stamp latest = feed.own ? latestChange(feed, stretches) : Stamp.START;
     long bytes = stretches.stream().mapToLong(FeedSender::bytes).sum() / USUAL_COMPRESSION;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -373,7 +359,7 @@ final class FeedSender {
           List<FeedMessage.Sealed<FeedMessage.Run>> groups = new ArrayList<>();
           for (FeedMessage.Sealed<Stretch> group :
               feed.own
-                  ? List.of(Proofs.sign(context, epoch, stretches, Stretch::leaf))
+                  ? List.of(Proofs.sign(context, epoch, latest, stretches, Stretch::leaf))
                   : proofs.narrow()) {
             SortedMap<Integer, FeedMessage.Run> runs = new TreeMap<>();
             group
@@ -390,9 +376,25 @@ final class FeedSender {
           byte[] check =
               feed.own ? groups.getFirst().seal().check(feed.origin, epoch, leaves) : new byte[0];
           FeedMessage.Segment segment =
-              new FeedMessage.Segment(groups, DeltaCodec.encode(steps), check);
+              new FeedMessage.Segment(relativeTo(listed, groups), DeltaCodec.encode(steps), check);
           return steps.getFirst().pieces() > 0 ? new FeedMessage.LastStep(segment) : segment;
         });
+  }
+
+  private static Stamp latestChange(Feed own, List<Stretch> stretches) {
+    return stretches.stream()
+        .map(stretch -> own.lastChange(own.catalog.require(stretch.id())))
+        .reduce(Stamp.START, Stamp::max);
+  }
+
+  private static <T> List<FeedMessage.Sealed<T>> relativeTo(
+      Stamp base, List<FeedMessage.Sealed<T>> groups) {
+    return groups.stream()
+        .map(
+            group ->
+                new FeedMessage.Sealed<>(
+                    group.seal().withStamp(group.seal().stamp().minus(base)), group.items()))
+        .toList();
   }
 
   /** Small copies together, or else the next part of the large one that is nearest its end. */
@@ -464,7 +466,8 @@ final class FeedSender {
     boolean install = spot.sent() == Cursor.NONE;
     FeedMessage.Part last = new FeedMessage.Part(id, index, feed.copies.part(kept.parts(), index));
     proofs.add(
-        kept.place(), new FeedMessage.CopyEnd(last, kept.head(), kept.confirmedAt(), install));
+        kept.place(),
+        new FeedMessage.CopyEnd(last, kept.head(), kept.changed(), kept.confirmedAt(), install));
     return new FeedCommand.Move(
         id, spot, Cursor.Spot.at(install ? kept.head().sequence() : spot.sent()));
   }

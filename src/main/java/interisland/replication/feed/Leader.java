@@ -69,8 +69,8 @@ final class Leader {
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
-    if (registry.get().successions.isReviewDue()) {
-      propose(new FeedCommand.ReviewMoves(), () -> {});
+    if (new Giving(context, registry.get()).due() != null) {
+      propose(new FeedCommand.Convey(), () -> {});
     }
     crowding.count(registry.get().feeds.values());
     agenda.changed(context.island());
@@ -82,6 +82,9 @@ final class Leader {
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
         if (reporter.isDue(feed, crowding.upstreamPause(feed))) {
           propose(new FeedCommand.Report(feed.origin), () -> {});
+        }
+        if (new Retries(context).isDue(feed)) {
+          propose(new FeedCommand.RetryStopped(feed.origin), () -> {});
         }
         if (feed.state.remnantsDue) {
           propose(new FeedCommand.ClearRemnants(feed.origin), () -> {});

@@ -6,9 +6,10 @@ import interisland.dns.Name;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Numberings;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.ArrayList;
@@ -16,69 +17,82 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
 final class Publisher {
   private final Context context;
   private final Heartbeats heartbeats;
+  private final Stamper stamper;
 
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  /**
-   * Hidden, closed and held zones that changed in it. No subscriber will ever release their
-   * history.
-   */
+  /** Hidden and closed zones that changed in it. No subscriber will ever release their history. */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;
 
-  /** The zones for which a {@linkplain Listing#mark mark} stands until they may be published. */
-  private final Predicate<Name> held;
-
-  /** The zones that leave a {@linkplain Listing#mark mark} when they go. */
-  private final Predicate<Name> marked;
+  private final Supplier<Tenures> tenures;
 
   Publisher(
-      Context context,
-      Heartbeats heartbeats,
-      Predicate<Name> hidden,
-      Predicate<Name> held,
-      Predicate<Name> marked) {
-    this.held = held;
-    this.marked = marked;
+      Context context, Heartbeats heartbeats, Predicate<Name> hidden, Supplier<Tenures> tenures) {
+    this.tenures = tenures;
     this.hidden = hidden;
     this.context = context;
     this.heartbeats = heartbeats;
+    stamper = new Stamper(context);
   }
 
   /** A full disk can cut a log entry short, and what it had noted is then no part of the state. */
   void reload() {
+    stamper.reload();
     replaced.clear();
     unreleased.clear();
   }
 
   void replaced(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
-    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex, listing);
-    if (!staysMarked && (listing != null || ownZone(apex) != null || closes(apex))) {
+    boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex);
+    if (!staysMarked && (listing != null || ownZone(apex) != null || needsMark(apex))) {
       replaced.add(apex);
     }
+  }
+
+  /** Stamps a transaction. A zone that is not listed gets its stamp with its listing. */
+  void committed(Feed own, Name apex) {
+    Listing listing = own.catalog.get(apex);
+    if (listing != null && !listing.hasMoved() && own.epoch() == context.replica().epoch()) {
+      Branches.note(own, apex, stamper.next(own));
+    }
+  }
+
+  /** The island may have gone back in time. */
+  void interrupted(Feed own) {
+    stamper.interrupt(own);
+  }
+
+  /** Begins a run, so that islands ask again about their {@link ForgottenZones}. */
+  void hid(Feed own) {
+    stamper.branch(own);
+    beat(own);
   }
 
   /** Whether the list has a zone or a mark at the apex, or lacks one, against what is due. */
   boolean isMislisted(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
     return listing == null
-        ? ownZone(apex) != null || closes(apex)
-        : listing.hasMoved() ? !needsMark(apex, listing) : ownZone(apex) == null;
+        ? ownZone(apex) != null || needsMark(apex)
+        : listing.hasMoved() ? !needsMark(apex) : ownZone(apex) == null;
   }
 
-  private boolean needsMark(Name apex, @Nullable Listing old) {
-    return ownZone(apex) != null
-        ? held.test(apex)
-        : closes(apex) || (old != null && marked.test(apex));
+  private boolean needsMark(Name apex) {
+    return ownZone(apex) == null
+        && (closes(apex)
+            || (tenures.get().awaited().containsKey(apex)
+                && !hidden.test(apex)
+                && !context.suffixes().isClosed(apex)));
   }
 
   /**
@@ -92,7 +106,7 @@ final class Publisher {
             || (suffixes.bars(apex)
                 && !suffixes.isClosed(apex.parent())
                 && !hidden.test(apex)
-                && context.island().equals(context.directory().federation().owner(apex))));
+                && context.island().equals(tenures.get().deeds().holder(apex))));
   }
 
   void changed(Feed own, Name apex) {
@@ -100,12 +114,18 @@ final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
-    } else if (hidden.test(apex)
-        || context.suffixes().isClosed(apex)
-        || (listing != null && held.test(apex))) {
+    } else if (hidden.test(apex) || context.suffixes().isClosed(apex)) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
+    }
+  }
+
+  /** Makes a heartbeat if the list no longer says which deeds the island holds. */
+  void listDeeds(Feed own) {
+    if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
+        .equals(own.state.deeds)) {
+      beat(own);
     }
   }
 
@@ -118,9 +138,10 @@ final class Publisher {
       }
     }
     unreleased.clear();
-    if (!replaced.isEmpty() || own.epoch() != context.replica().epoch()) {
+    if (!replaced.isEmpty() || own.epoch() != context.replica().epoch() || stamper.hasBegunRun()) {
       beat(own);
     }
+    stamper.finishEntry();
   }
 
   void beat(Feed own) {
@@ -146,7 +167,7 @@ final class Publisher {
         }
       }
     }
-    int kept = listed.size();
+    long firstZone = own.state.lastZoneId + 1;
     for (Name apex : replaced) {
       Listing old = own.catalog.get(apex);
       if (old != null) {
@@ -154,23 +175,22 @@ final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
-        Listing now = listing(++own.state.lastZoneId, zone);
-        listed.add(held.test(apex) ? now.mark(now.id(), epoch, context.replica().time()) : now);
-      } else if (needsMark(apex, old)) {
+        listed.add(listing(++own.state.lastZoneId, zone));
+      } else if (needsMark(apex)) {
         long id = ++own.state.lastZoneId;
         long now = context.replica().time();
-        listed.add(old == null ? Listing.markAt(id, apex, epoch, now) : old.mark(id, epoch, now));
+        listed.add(Listing.markAt(id, apex, epoch, now));
       }
-    }
-    own.state.nextZoneId = own.state.lastZoneId + 1;
-    if (listed.size() > kept) {
-      new NumberingLog(context.store())
-          .add(own, Numberings.Batch.of(listed.subList(kept, listed.size())));
     }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     long number = own.state.beat.number() + 1;
-    byte[] root = own.catalog.rootAfter(change);
+    Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
+    var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
+    byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.state.deeds);
+    byte[] root = own.timeline.rootWith(listRoot, news);
+    own.timeline.take(
+        news, Math.max(context.replica().time(), own.timeline.heard()), own.state.version + 1);
     heartbeats.take(
         own,
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),

@@ -192,8 +192,11 @@ final class Serving {
       return true; // we have forgotten the whole zone
     }
     Zone zone = feed.held(position.id());
-    if (zone == null || position.sequence() < context.ledger().oldestSequence(zone.apex())) {
+    if (zone == null) {
       return false;
+    }
+    if (position.sequence() < context.ledger().oldestSequence(zone.apex())) {
+      return position.mode() == Control.Mode.FORKED; // it has found out by the timeline
     }
     if (feed.state.forked.contains(position.id())) {
       return true;
@@ -248,6 +251,20 @@ final class Serving {
         standIns.reported(feed, progress.id(), progress.confirmed().keySet());
       }
     }
+  }
+
+  /** Begins or ends the retries of zones that have stopped at the subscriber. */
+  void steer(Feed feed, FeedSubscriber subscriber, Control.Steer steer) {
+    context.spendOnZones(steer.positions().size());
+    for (Control.Position position : steer.positions()) {
+      Cursor cursor = subscriber.cursors.get(position.id());
+      if (cursor != null && cursor.spot().sent() != Cursor.NONE) {
+        long sent = spot(feed, subscriber, position).sent();
+        subscriber.cursors.put(position.id(), cursor.with(cursor.spot().withSent(sent)));
+        feed.touched.add(position.id());
+      }
+    }
+    subscriber.state.generation = feed.nextNumber();
   }
 
   /** Posts a message that the leader wrote, unless a session has moved since it was planned. */

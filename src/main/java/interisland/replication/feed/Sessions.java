@@ -1,14 +1,12 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
-import interisland.origin.zones.Endings;
+import interisland.origin.serial.Leaps;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
-import interisland.zone.Zone;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -26,9 +24,9 @@ final class Sessions implements Transport.Reader {
   private final Supplier<Registry> registry;
   private final Serving serving;
   private final Replicas replicas;
+  private final Branches branches;
   private final Inbox inbox;
   private final Handover handover;
-  private final Hiding hiding;
   private final FeedListener listener;
 
   Sessions(
@@ -36,17 +34,17 @@ final class Sessions implements Transport.Reader {
       Supplier<Registry> registry,
       Serving serving,
       Replicas replicas,
+      Branches branches,
       Inbox inbox,
       Handover handover,
-      Hiding hiding,
       FeedListener listener) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
     this.replicas = replicas;
+    this.branches = branches;
     this.inbox = inbox;
     this.handover = handover;
-    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -132,6 +130,9 @@ final class Sessions implements Transport.Reader {
               from,
               control,
               (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
+      case Control.Steer steer ->
+          withSubscriber(
+              from, control, (feed, subscriber) -> serving.steer(feed, subscriber, steer));
       case Control.Await await ->
           withSubscriber(
               from,
@@ -155,7 +156,7 @@ final class Sessions implements Transport.Reader {
       case Control.Forked forked -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
-          forked(feed, forked.ids());
+          branches.forked(feed, forked.ids());
         }
       }
       case Control.CarriedHeads carried -> {
@@ -164,24 +165,15 @@ final class Sessions implements Transport.Reader {
           Carryover.hear(feed, carried);
         }
       }
-      case Control.Hidden hidden -> hiding.hear(from, hidden.apexes());
-      case Control.Gained gained -> registry.get().hiddenMoves.asked(from, gained);
-      case Control.Ceded ceded -> hiding.ceded(from, ceded);
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
+      case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {
           feed.endSession();
         }
-      }
-      case Control.Compare _, Control.Diverged _ -> {}
-    }
-    if (!control.evidence().isEmpty()) {
-      Feed feed = registry.get().find(origin);
-      if (feed != null) {
-        new Witness(context).weigh(replicas, feed, from, control);
       }
     }
   }
@@ -233,7 +225,7 @@ final class Sessions implements Transport.Reader {
     if (settings.firstLife) {
       settings.firstLife = false;
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
-      new Endings(context.replica(), context.ledger()).holdBackAll();
+      new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
@@ -272,27 +264,6 @@ final class Sessions implements Transport.Reader {
         feed.dropSubscriber(from);
         registry.get().changed(feed.origin);
       }
-    }
-  }
-
-  /** Those behind us are on our side of the fork, and no heartbeat may vouch for them either. */
-  private void forked(Feed feed, List<Long> ids) {
-    List<Long> found = new ArrayList<>();
-    for (long id : ids) {
-      Zone zone = feed.held(id);
-      if (zone != null && feed.state.forked.add(id)) {
-        replicas.stopClock(feed, zone.apex());
-        found.add(id);
-      } else if (zone == null) {
-        feed.endSession(); // a copy of the upstream's side may be on its way
-      }
-    }
-    for (FeedSubscriber subscriber : feed.served()) {
-      serving.fork(
-          feed,
-          subscriber,
-          found.stream().filter(id -> subscriber.cursors.get(id) != null).toList(),
-          true);
     }
   }
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
@@ -19,10 +22,10 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.suffixes.Resume;
-import interisland.origin.zones.Endings;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -36,6 +39,7 @@ import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +62,7 @@ final class Archipelago {
   final Scheduler scheduler = new Scheduler();
   final MemoryTransport.Network network = new MemoryTransport.Network();
   final SortedMap<String, Island> islands = new TreeMap<>();
+  final Couriers couriers = new Couriers(scheduler);
   long skippedMs;
   Federation federation;
 
@@ -104,6 +109,10 @@ final class Archipelago {
 
   /** The federation, with this suffix given to that party, or else to none. */
   Federation giving(String suffix, String taker) {
+    return new Federation(giving(federation, suffix, taker), federation.contacts());
+  }
+
+  static List<Party> giving(Federation federation, String suffix, String taker) {
     List<Party> parties = new ArrayList<>();
     for (Party old : federation.parties()) {
       List<Name> suffixes = new ArrayList<>(old.suffixes());
@@ -111,9 +120,10 @@ final class Archipelago {
       if (old.name().equals(taker)) {
         suffixes.add(Name.of(suffix));
       }
-      parties.add(new Party(old.name(), old.number(), old.kind(), suffixes, old.keys()));
+      parties.add(
+          new Party(old.name(), old.number(), old.kind(), suffixes, old.keys(), old.authority()));
     }
-    return new Federation(parties, federation.contacts());
+    return parties;
   }
 
   /** Takes an island that subscribes to nothing back to its founding, in the same epoch. */
@@ -121,6 +131,14 @@ final class Archipelago {
     LocalReplica old = islands.remove(name).replica;
     old.kill();
     return found(name);
+  }
+
+  /** The first island, which is the authority, offers a suffix to that party, or else to none. */
+  void offer(String suffix, String taker) {
+    Island authority = islands.get(federation.parties().getFirst().name());
+    List<Party> parties = giving(authority.directory.federation(), suffix, taker);
+    authority.order(
+        new DirectoryCommand.Introduce(new Federation(parties, List.of()), false, false));
   }
 
   void replan(Federation next) {
@@ -212,8 +230,11 @@ final class Archipelago {
         replica.state.found(old.replica.state.epoch() + 1, now());
       }
       directory = replica.state.add(new Directory(replica.state, CheapCurves.INSTANCE));
+      directory.connect(couriers.at(name, replica));
       directory.found(federation, List.of(CheapCurves.key(name)));
-      ledger = new StoredLedger(replica.state.store(), replica.state.zones());
+      StoredLedger stored = new StoredLedger(replica.state.store(), replica.state.zones());
+      replica.state.keep(() -> {}, stored::reload);
+      ledger = stored;
       transport = network.join(replica);
       suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, directory::federation));
       feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
@@ -269,18 +290,21 @@ final class Archipelago {
 
     /** Only within an entry. */
     void create(String apex, int names, int serial) {
-      remove(Name.of(apex));
-      new Endings(replica.state, ledger)
-          .begin(
-              Archipelago.zone(apex, names, serial),
-              new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
+      install(Archipelago.zone(apex, names, serial));
+    }
+
+    /** Only within an entry. */
+    void install(Zone built) {
+      remove(built.apex());
+      new OwnSerials(replica.state, ledger)
+          .begin(Ledger.Copy.of(built), new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
     }
 
     /** Only within an entry. */
     void remove(Name apex) {
       Zone zone = replica.state.zones().snapshot().get(apex);
       if (zone != null && zone.info().origin().equals(name)) {
-        new Endings(replica.state, ledger).end(zone);
+        new OwnSerials(replica.state, ledger).end(zone);
       }
     }
 
@@ -324,6 +348,29 @@ final class Archipelago {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    /** Copies the disk, and returns what starts the island on that copy, under a new leader. */
+    Runnable copyDisk(Path emptyFolder) {
+      Runnable back = copyMemory(emptyFolder);
+      return () -> {
+        back.run();
+        replica.state.interrupted();
+      };
+    }
+
+    /** The same for a running machine, which then goes on as if nothing had happened. */
+    Runnable copyMemory(Path emptyFolder) {
+      Runnable back = replica.snapshot(emptyFolder);
+      Store store = replica.state.store();
+      List<Page.Row> rows = new ArrayList<>();
+      store.scan(new byte[0], new byte[] {-1}, (key, value) -> rows.add(new Page.Row(key, value)));
+      return () -> {
+        Stream.of(Keyspace.values())
+            .forEach(each -> store.deletePrefix(new byte[] {(byte) each.code()}));
+        rows.forEach(row -> store.put(row.key(), row.value()));
+        back.run();
+      };
     }
 
     /** Becomes what a restore from a backup of this moment would be, and is resumed. */

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A message that steers a session between a subscriber and its upstream. */
-public record Control(String origin, long session, Body body, Evidence evidence) {
+public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
@@ -28,18 +28,11 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   private static final int KEPT = 9;
   private static final int CARRIED_HEADS = 10;
 
-  private static final int HIDDEN = 12;
+  private static final int RECEIVED = 12;
   private static final int SHOWN = 13;
-  private static final int GAINED = 14;
-  private static final int CEDED = 15;
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
-  private static final int COMPARE = 18;
-  private static final int DIVERGED = 19;
-
-  public Control(String origin, long session, Body body) {
-    this(origin, session, body, Evidence.NONE);
-  }
+  private static final int STEER = 18;
 
   /** What is said. */
   public sealed interface Body {}
@@ -63,6 +56,9 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   public record Acknowledge(List<Progress> zones) implements Body {}
 
+  /** Has these zones sent {@link Mode#APART} from their positions on, or paused again. */
+  public record Steer(List<Position> positions) implements Body {}
+
   /** A parked message waits until this many messages of the lane have come. */
   public record Await(SessionStream lane, long messages) implements Body {}
 
@@ -85,34 +81,18 @@ public record Control(String origin, long session, Body body, Evidence evidence)
   /** From the upstream: the restore that began this epoch had these heads in its history. */
   public record CarriedHeads(long epoch, List<Position> heads) implements Body {}
 
-  /** From a zone's old origin to its new one, in no session: these zones were hidden. */
-  public record Hidden(List<ZonePattern> apexes) implements Body {}
-
   /**
-   * To the old island of these suffixes, in no session: asks which zones it hid under them.
+   * From a zone's new origin to the island that keeps it, in no session: it has this version.
    *
-   * @param since when the asker began to wait, by its own clock
+   * @param since that of its deed, so that a late receipt does not count for a later move
    */
-  public record Gained(List<ZonePattern> suffixes, long since) implements Body {}
-
-  /**
-   * From their old island, in no session: it has named every zone that it hid under them.
-   *
-   * @param suffixes none if it has just heard of a move, and is to be asked again
-   * @param unheard the other islands that had them, and whose word it lacks
-   * @param since that of the question, or the latest if it answers several
-   */
-  public record Ceded(List<ZonePattern> suffixes, List<Former> unheard, long since)
-      implements Body {}
+  public record Received(Name apex, long since, byte[] digest) implements Body {}
 
   /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
   public record Forgotten(List<ZonePattern> apexes) implements Body {}
 
   /** From the origin, in no session: it hides these of them. */
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
-
-  /** An island that once had a suffix. */
-  public record Former(Name suffix, String island) {}
 
   /**
    * To an origin that has begun this epoch, in no session: the serials that are held from before.
@@ -124,12 +104,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
 
   /** A serial that is held, and the origin's epoch that made it. */
   public record ToldSerial(long epoch, int serial) {}
-
-  /** Says nothing besides its evidence. */
-  public record Compare() implements Body {}
-
-  /** In no session: the heads in its evidence are not of the sender's history. */
-  public record Diverged() implements Body {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   public record Unknown() implements Body {}
@@ -205,23 +179,19 @@ public record Control(String origin, long session, Body body, Evidence evidence)
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
+      case Steer steer -> writePositions(table.u8(STEER), steer.positions());
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
       case Unknown _ -> table.u8(UNKNOWN);
       case Other _ -> table.u8(0xff);
       case CarriedHeads carried ->
           writePositions(table.u8(CARRIED_HEADS).varint(carried.epoch()), carried.heads());
-      case Hidden hidden -> write(table.u8(HIDDEN), hidden.apexes());
-      case Gained gained -> {
-        write(table.u8(GAINED), gained.suffixes());
-        table.varint(gained.since());
-      }
-      case Ceded ceded -> {
-        write(table.u8(CEDED), ceded.suffixes());
-        table.varint(ceded.unheard().size());
-        ceded.unheard().forEach(each -> table.sized(each.suffix().wire()).text(each.island()));
-        table.varint(ceded.since());
-      }
+      case Received receipt ->
+          table
+              .u8(RECEIVED)
+              .sized(receipt.apex().wire())
+              .varint(receipt.since())
+              .sized(receipt.digest());
       case Shown shown -> {
         table.u8(SHOWN).varint(shown.epoch()).varint(shown.serials().size());
         shown
@@ -234,10 +204,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
-      case Compare _ -> table.u8(COMPARE);
-      case Diverged _ -> table.u8(DIVERGED);
     }
-    evidence.write(table);
     ByteWriter out = new ByteWriter().text(origin).varint(session);
     Packing.write(out, table);
     return out.toBytes();
@@ -248,7 +215,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
     String origin = in.text();
     long session = in.varint();
     ByteReader table = Packing.read(in);
-    return new Control(origin, session, body(table), Evidence.read(table));
+    return new Control(origin, session, body(table));
   }
 
   private static Body body(ByteReader in) {
@@ -265,6 +232,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case STEER -> new Steer(positions(in));
       case AWAIT ->
           new Await(
               in.u8() == SessionStream.QUICK.index ? SessionStream.QUICK : SessionStream.BULK,
@@ -272,14 +240,7 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case CLOSE -> new Close(in.u8() == 1);
       case UNKNOWN -> new Unknown();
       case CARRIED_HEADS -> new CarriedHeads(in.varint(), positions(in));
-      case HIDDEN -> new Hidden(patterns(in));
-      case GAINED -> new Gained(patterns(in), in.varint());
-      case CEDED ->
-          new Ceded(
-              patterns(in),
-              Packing.list(
-                  in, MAX_POSITIONS, () -> new Former(Name.fromWire(in.sized()), in.text())),
-              in.varint());
+      case RECEIVED -> new Received(Name.fromWire(in.sized()), in.varint(), in.sized());
       case SHOWN -> {
         long epoch = in.varint();
         SortedMap<Name, ToldSerial> serials = new TreeMap<>();
@@ -292,8 +253,6 @@ public record Control(String origin, long session, Body body, Evidence evidence)
       case WITHDRAWN -> new Withdrawn(patterns(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
-      case COMPARE -> new Compare();
-      case DIVERGED -> new Diverged();
       default -> new Other();
     };
   }

@@ -70,7 +70,7 @@ public final class Asking {
     reader =
         new ReplyReader(
             replica, transport, lists, holdings, expiry, drafts, recovery, leftovers, listener);
-    again = new AskingAgain(replica, transport);
+    again = new AskingAgain(replica, transport, lists);
     stalls = new Stalls(replica.alarms(), "misses-unanswered");
     transport.listen(Transport.Channel.REPLY, new Replies());
   }
@@ -120,6 +120,7 @@ public final class Asking {
 
   public void suffixesMoved() {
     origins.values().forEach(leftovers::endLost);
+    leftovers.followHeirs();
   }
 
   public void zoneChanged(Name apex) {

@@ -8,17 +8,22 @@ import interisland.base.store.Store;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.zones.Endings;
+import interisland.replication.feed.wire.Lineage;
 import interisland.replication.partial.serve.Watches.Range;
 import interisland.replication.partial.serve.Watches.State;
 import interisland.replication.partial.serve.Watches.Subscription;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ZoneLists;
+import interisland.zone.Claim;
 import interisland.zone.Head;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.MergedNames;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -58,7 +63,7 @@ public final class Subscriptions implements Ledger.Listener {
   final Ledger ledger;
   private final StateContext replica;
   private final Store store;
-  private final Endings endings;
+  private final OwnSerials serials;
   final ZoneLists lists;
 
   private final Supplier<NameResolver> resolver;
@@ -77,7 +82,7 @@ public final class Subscriptions implements Ledger.Listener {
     this.lists = lists;
     this.replica = replica;
     store = replica.store();
-    endings = new Endings(replica, ledger);
+    serials = new OwnSerials(replica, ledger);
     watches = new Watches(store);
   }
 
@@ -215,40 +220,61 @@ public final class Subscriptions implements Ledger.Listener {
    * hidden zones, so what it says of their names is never told.
    */
   @Nullable Verdict verdictToTell(Zone zone, Name name) {
-    if (isHeldBack(zone)
-        || (!zone.whole() && (lists.isClosed(name) || lists.isHidingInDoubt(zone.apex(), name)))) {
+    if (isHeldBack(zone) || (!zone.whole() && lists.isClosed(name))) {
       return null;
     }
-    Zone nearest = zone.whole() ? null : replica.zones().snapshot().enclosing(name);
-    return nearest != null && (isHidden(nearest) || isInAbsentHiddenZone(name, nearest))
-        ? resolver.get().denial(zone.apex(), name)
-        : zone.verdict(name);
+    if (isBeyondSuffix(zone, name) && !MergedNames.has(zone, name)) {
+      return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
+    }
+    if (zone.whole()) {
+      return zone.verdict(name);
+    }
+    Zones zones = replica.zones().snapshot();
+    Zone nearest = zones.enclosing(name);
+    Claim claim = nearest == null ? zones.claim(name) : null;
+    // An awaited zone that is not hidden is closed.
+    boolean hidden =
+        nearest == null
+            ? claim != null && claim.awaited()
+            : isHidden(nearest) || isInAbsentHiddenZone(name, nearest);
+    return hidden ? resolver.get().denial(zone.apex(), name) : zone.verdict(name);
+  }
+
+  /**
+   * Whether the zone is a catch-all above the name's suffix, and has or makes up records for it.
+   */
+  private boolean isBeyondSuffix(Zone zone, Name name) {
+    Claim claim =
+        zone.whole() && LocalZones.CATCH_ALLS.contains(zone.apex())
+            ? replica.zones().snapshot().claim(name)
+            : null;
+    return claim != null
+        && claim.listed()
+        && claim.suffix().length() > zone.apex().length()
+        && requireNonNull(zone.verdict(name)).kind() == Verdict.Kind.EXISTS;
   }
 
   /** A hidden zone stays hidden once it is removed, and before it has come. */
   private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
     for (Name apex = name; apex.length() > nearest.apex().length(); apex = apex.parent()) {
-      if (lists.isHidden(apex) && (lists.isHiddenByName(apex) || endings.wasRemoved(apex))) {
+      if (lists.isHidden(apex)
+          && (lists.isHiddenByName(apex)
+              || serials.wasRemoved(apex)
+              || serials.isInherited(apex))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether requests for its names must wait, after a restore, a new founding or a move. */
-  boolean isHeldBack(Zone zone) {
-    return zone.info().unsound()
-        || SerialGuard.isHeldBack(replica.island(), zone)
-        || lists.isHidingInDoubt(zone.apex());
+  /** That of an own zone as it is now. */
+  Lineage lineage(Zone zone) {
+    return lists.lineageOfOwn(zone.apex(), zone.head().epoch());
   }
 
-  /**
-   * Whether the zone has moved away, and the island has had no seal of it in its present life. That
-   * island may have shown the new origin's zone before a restore, so it gets none now (P2).
-   */
-  boolean isCededBefore(NameSubscriber subscriber, Name apex) {
-    Served served = subscriber.zones().get(apex);
-    return lists.isCeded(apex) && (served == null || !served.wasSealed());
+  /** Whether requests for its names must wait, after a restore or a new founding. */
+  boolean isHeldBack(Zone zone) {
+    return zone.info().unsound() || SerialGuard.isHeldBack(replica.island(), zone);
   }
 
   /** Answers the requests that waited, if this is an own zone that is shown again. */

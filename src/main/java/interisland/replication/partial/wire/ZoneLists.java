@@ -1,7 +1,10 @@
 package interisland.replication.partial.wire;
 
 import interisland.dns.Name;
+import interisland.replication.feed.Ancestry;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.Stamp;
 
 /** What partial replicas need of the feeds, which know each origin's zones. For the state loop. */
 public interface ZoneLists {
@@ -41,16 +44,6 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether requests for an own zone must wait, as it is not known yet whether it is hidden. */
-  default boolean isHidingInDoubt(Name apex) {
-    return false;
-  }
-
-  /** Whether requests for a name in a resolver's zone must wait, for the same reason. */
-  default boolean isHidingInDoubt(Name apex, Name name) {
-    return false;
-  }
-
   /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
   default boolean isUnlistedAfter(String origin, Name apex, long time) {
     return false;
@@ -66,16 +59,16 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Starts to follow the lists that will tell of an awaited name's zone. Only in a command. */
-  default void followFor(Name name) {}
-
-  /** Whether a name that no own zone has is in a zone that has left this island, or is to come. */
-  default boolean isMoving(Name name) {
+  /** Whether the name's suffix has changed hands or is about to, and is not this island's. */
+  default boolean isElsewhere(Name name) {
     return false;
   }
 
-  /** Whether an own zone is no longer under this island's suffixes. */
-  default boolean isCeded(Name apex) {
+  /**
+   * Whether the name's suffix has moved, and its holder may not have had the deed at this time of
+   * its own: it has sent no list yet, or a later one.
+   */
+  default boolean mayPrecedeDeed(Name name, long time) {
     return false;
   }
 
@@ -84,8 +77,64 @@ public interface ZoneLists {
     return true;
   }
 
+  /** See {@link Ancestry#ofOwn}. */
+  default Lineage lineageOfOwn(Name apex, long epoch) {
+    return Lineage.start(epoch);
+  }
+
+  /** See {@link Ancestry#hasForgotten}. */
+  default boolean hasForgotten(Stamp change) {
+    return false;
+  }
+
+  /** See {@link Ancestry#shown}. */
+  default Stamp shown(String origin, Name apex, long epoch) {
+    return Stamp.START;
+  }
+
+  /** See {@link Ancestry#follows}. */
+  default boolean follows(String origin, Name apex, Lineage version) {
+    return true;
+  }
+
+  /** See {@link Ancestry#show}. */
+  default void show(String origin, Name apex, Lineage version) {}
+
+  /** See {@link Ancestry#await}. */
+  default void await(String origin, Name apex) {}
+
   static ZoneLists of(Feeds feeds) {
     return new ZoneLists() {
+      @Override
+      public Lineage lineageOfOwn(Name apex, long epoch) {
+        return feeds.ancestry().ofOwn(apex);
+      }
+
+      @Override
+      public boolean hasForgotten(Stamp change) {
+        return feeds.ancestry().hasForgotten(change);
+      }
+
+      @Override
+      public Stamp shown(String origin, Name apex, long epoch) {
+        return feeds.ancestry().shown(origin, apex, epoch);
+      }
+
+      @Override
+      public boolean follows(String origin, Name apex, Lineage version) {
+        return feeds.ancestry().follows(origin, apex, version);
+      }
+
+      @Override
+      public void show(String origin, Name apex, Lineage version) {
+        feeds.ancestry().show(origin, apex, version);
+      }
+
+      @Override
+      public void await(String origin, Name apex) {
+        feeds.ancestry().await(origin, apex);
+      }
+
       @Override
       public boolean isIsland(String name) {
         return feeds.isIsland(name);
@@ -97,18 +146,13 @@ public interface ZoneLists {
       }
 
       @Override
-      public void followFor(Name name) {
-        feeds.followFor(name);
+      public boolean isElsewhere(Name name) {
+        return feeds.isElsewhere(name);
       }
 
       @Override
-      public boolean isMoving(Name name) {
-        return feeds.isMoving(name);
-      }
-
-      @Override
-      public boolean isCeded(Name apex) {
-        return feeds.isCeded(apex);
+      public boolean mayPrecedeDeed(Name name, long time) {
+        return feeds.mayPrecedeDeed(name, time);
       }
 
       @Override
@@ -149,16 +193,6 @@ public interface ZoneLists {
       @Override
       public boolean isHiddenByName(Name apex) {
         return feeds.isHiddenByName(apex);
-      }
-
-      @Override
-      public boolean isHidingInDoubt(Name apex) {
-        return feeds.isHidingInDoubt(apex);
-      }
-
-      @Override
-      public boolean isHidingInDoubt(Name apex, Name name) {
-        return feeds.isHidingInDoubt(apex, name);
       }
 
       @Override
