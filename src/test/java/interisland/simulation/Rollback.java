@@ -72,7 +72,9 @@ final class Rollback {
 
   private void rollBack(Map<Machine, MemoryDisk> copies) {
     trial.referee.note(origin.name() + " goes back to those copies");
-    trial.referee.judgeOnly(EnumSet.of(Invariant.FORGOTTEN_IS_NOT_REMOVED, Invariant.NO_CRASH));
+    trial.referee.judgeOnly(
+        EnumSet.of(
+            Invariant.FORGOTTEN_IS_NOT_REMOVED, Invariant.RESTORED_STAYS_SHUT, Invariant.NO_CRASH));
     world.space.tap = (_, _) -> {};
     trial.faults.heal();
     origin.machines().forEach(Machine::kill);

@@ -7,7 +7,6 @@ import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
@@ -140,7 +139,6 @@ final class StatusReporter {
                 committed,
                 ownVoters,
                 yours,
-                ReplicatedMachine.NEWEST_FORMAT,
                 alarms,
                 leaving,
                 doubt));

@@ -27,7 +27,6 @@ final class Hiding {
   private final Context context;
   private final Supplier<Registry> registry;
   private final Publisher publisher;
-
   private final Consumer<Name> changed;
 
   /**
@@ -35,11 +34,9 @@ final class Hiding {
    */
   Hiding(
       Context context, Supplier<Registry> registry, Publisher publisher, Consumer<Name> changed) {
-
     this.context = context;
     this.registry = registry;
     this.publisher = publisher;
-
     this.changed = changed;
   }
 
@@ -170,7 +167,9 @@ final class Hiding {
     return !closed.isEmpty();
   }
 
-  /** Brings the list and the replies in step, once suffixes have been opened or closed. */
+  /**
+   * Brings the claims, the list and the replies in step, once suffixes have been opened or closed.
+   */
   void followSuffixes() {
     Registry.Settings settings = registry.get().settings;
     if (settings.suffixesFollowed != context.suffixes().version()) {
@@ -182,6 +181,7 @@ final class Hiding {
   void relist() {
     Registry.Settings settings = registry.get().settings;
     settings.suffixesFollowed = context.suffixes().version();
+    registry.get().claims.reviewSoon();
     Feed own = registry.get().own();
     SortedSet<Name> apexes = new TreeSet<>(context.suffixes().all());
     apexes.addAll(context.suffixes().awaiting());

@@ -3,12 +3,17 @@ package interisland.tools.cli;
 import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.node.config.NodeConfig;
 import interisland.node.config.OwnNode;
+import interisland.node.convert.LastRelease;
 import interisland.node.site.Site;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Endpoints;
 import interisland.tools.lab.Lab;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.URI;
@@ -17,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -125,9 +131,35 @@ final class Target {
     return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
   }
 
+  /** Whether the first node to reply runs the last 0.4. The command itself reports any failure. */
+  boolean runsLastRelease() {
+    try {
+      List<ApiClient> clients = isWholeLab() ? islands() : List.of(anonymous());
+      return clients.stream().allMatch(client -> client.sendsHeader(LastRelease.HEADER));
+    } catch (IOException | UncheckedIOException | Refusal | MalformedException _) {
+      return false;
+    }
+  }
+
   /** Whether the options name a lab but no island of it. */
   boolean isWholeLab() {
     return lab != null && island == null;
+  }
+
+  /** The config of this machine's node, if the options name no other and that is a relay. */
+  Optional<NodeConfig> ownRelay() {
+    return isOwnNode() && Files.isReadable(config) && !OwnNode.isGateway(config)
+        ? Optional.of(NodeConfig.read(config))
+        : Optional.empty();
+  }
+
+  /** The lab's relays that the options name: all of them, one, or none. */
+  List<Endpoints.Relay> relays() throws IOException {
+    return lab == null
+        ? List.of()
+        : Lab.in(lab).endpoints().relays().stream()
+            .filter(relay -> island == null || relay.name().equals(island))
+            .toList();
   }
 
   /** A client for each island of the lab. */

@@ -191,6 +191,21 @@ class ClosedSuffixTest {
   }
 
   @Test
+  void theZoneAboveDeniesNothingThatStillWaitsThoughNoZoneIsThere() {
+    start();
+    earth.add("shop.earth", 3);
+    earth.restoreClosed();
+    earth.order(new Resume(List.of(Name.of("earth.")), List.of(Name.of("shop.earth."))));
+    earth.replica.entry(() -> earth.remove(Name.of("shop.earth.")));
+    earth.restart();
+    List<String> names = List.of(HOST, "host1.shop.earth.");
+    assertThat(names).allMatch(name -> status(earth, name) == Status.MISS);
+
+    earth.order(Resume.ALL);
+    assertThat(names).allMatch(name -> status(earth, name) == Status.NXDOMAIN);
+  }
+
+  @Test
   void aZoneThatIsAddedBeforeResumeWaitsForItToo() {
     start();
     earth.restoreClosed();
