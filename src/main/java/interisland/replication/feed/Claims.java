@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
@@ -120,7 +121,7 @@ final class Claims {
   private Map<Name, Claim> claims(Zones before) {
     Tenures tenures = registry.tenures;
     Deeds deeds = tenures.deeds();
-    SortedSet<Name> bounds = new TreeSet<>(tenures.awaited().keySet());
+    NavigableSet<Name> bounds = new TreeSet<>(tenures.awaited().keySet());
     bounds.addAll(tenures.state.unlisted);
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
