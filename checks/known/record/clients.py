@@ -412,6 +412,21 @@ class Clients:
             self.note("axfr", **event, records=folded(records[1:]))
         return records[0][2]
 
+    def exported(self, node, zone, text, sent):
+        """Notes an export as a whole transfer. A zone that has moved away gives nothing else."""
+        lines = [line.split(None, 4) for line in text.decode().splitlines() if line[0] != ";"]
+        self.note(
+            "axfr",
+            node=node,
+            zone=zone,
+            sent=sent,
+            got=now(),
+            serial=int(lines[0][4].split()[2]),
+            since=None,
+            final=False,
+            records=folded([(owner, kind, data) for owner, _, _, kind, data in lines[1:]]),
+        )
+
     def follow_zones(self, island, serials):
         """A secondary of every zone that the island holds whole. It makes one more round once all is over."""
         last, followed = False, dict.fromkeys(world.ZONES, -1)

@@ -425,6 +425,39 @@ class Operator:
             "earth", "parties/add", json.dumps({"parties": parties, "contacts": []}).encode()
         )
 
+    def until(self, holds, what):
+        began = now()
+        while not holds():
+            if now() > began + 120e6:
+                return self.c.note("stuck", what=what)
+            time.sleep(0.2)
+        return True
+
+    def any_status(self, island):
+        return self.c.status(self.rng.choice(self.members[island]))
+
+    def origin_at(self, island, zone):
+        """Whose zone the island has there, or None if it has none or does not say."""
+        return self.any_status(island)["zones"].get(zone, [None] * 3)[2]
+
+    def keeps_moved_zone(self, island):
+        """None if the gateway does not say."""
+        status = self.any_status(island)
+        if status["answering"]:
+            return any(alarm["kind"] == "zone-moved" for alarm in status["alarms"])
+
+    def is_settled(self, zone, holder):
+        """Whether the authority and the holder know of a deed to it that no offer follows."""
+        for island in dict.fromkeys(["earth", holder]):
+            titles = (self.order(island, "federation", None) or {}).get("titles", [])
+            for title in (each for each in titles if each["suffix"] == zone):
+                deed = title.get("deed") or {"holder": None}
+                if deed["holder"] != holder or any(
+                    offer["generation"] > deed["generation"] for offer in title["offers"]
+                ):
+                    return False
+        return self.keeps_moved_zone(holder) is False
+
     def move(self, zone, called_off):
         old = self.c.origin[zone].value.decode()
         new = self.rng.choice([island for island in world.WHOLE if island != old])
@@ -433,38 +466,24 @@ class Operator:
             if called_off:
                 self.rest(0, 5)
                 self.give_suffix(zone, old)
-                return self.rest(4 * self.options.delay, 8 * self.options.delay)
-            began = now()
-            while not any(
-                a["kind"] == "zone-moved"
-                for a in self.c.status(self.rng.choice(self.members[old]))["alarms"]
-            ):
-                if now() > began + 120e6:
-                    return self.c.note("stuck", what=f"no zone-moved at {old}")
-                time.sleep(0.2)
+                self.rest(4 * self.options.delay, 8 * self.options.delay)
+                return self.until(lambda: self.is_settled(zone, old), f"{zone} never returns")
+            if not self.until(lambda: self.keeps_moved_zone(old), f"no zone-moved at {old}"):
+                return
             facts["ceded"] = now()
             text = self.order(old, f"zones/export?zone={zone}", None)
-            self.snapshot(old, zone)
+            self.c.exported(self.members[old][0], zone, text, facts["ceded"])
             self.c.held[zone].value = 1
-            began = now()
-            while (
-                now() < began + 120e6
-                and self.c.status(self.rng.choice(self.members[new]))["zones"].get(zone, [0, 0, 0])[
-                    2
-                ]
-                != new
-            ):
-                self.order(
-                    new,
-                    f"zones/add?zone={zone}&stale_after_s={world.BOUND_S}",
-                    text,
-                    done=[400, 403, 409],
-                )
-                time.sleep(0.2)
+
+            def add():
+                path = f"zones/add?zone={zone}&stale_after_s={world.BOUND_S}"
+                self.order(new, path, text, done=[400, 403, 409])
+                return self.origin_at(new, zone) == new
+
+            self.until(add, f"{new} never takes {zone}")
             self.snapshot(new, zone)
             self.c.origin[zone].value, self.c.held[zone].value = new.encode(), 0
-            self.rest(0, 4)
-            self.order(old, f"zones/remove?zone={zone}", done=[404, 409])
+            self.until(lambda: self.keeps_moved_zone(old) is False, f"{old} keeps {zone}")
             self.rest(2, 8)
 
     def backup(self, island, *options):

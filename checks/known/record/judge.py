@@ -69,6 +69,8 @@ class Judge:
                 "pending": 0,
                 "answered": NEVER,
                 "places": set(),
+                "answers": [],
+                "waits": [],
             }
         )
         self.restores = [s for s in self.spans if s["what"] == "restore"]
@@ -683,13 +685,16 @@ class Judge:
                     known["unknown"] = e
                 elif status == 202:
                     known["pending"] = max(known["pending"], e["sent"])
+                    known["waits"].append(e["sent"])
                 else:
                     known["answered"] = min(known["answered"], e["got"])
+                    known["answers"].append(e["got"])
                     self.http_answer("ticket", e, body, body["name"], body["type"])
             elif e["kind"] == "inbox" and status == 200:
                 for entry in body["answers"]:
                     known = self.tickets[island, entry["ticket"]]
                     known["answered"] = min(known["answered"], e["got"])
+                    known["answers"].append(e["got"])
                     if entry["status"] == "pending":
                         known["pending"], known["reopened"] = (
                             max(known["pending"], e["sent"]),
@@ -755,6 +760,20 @@ class Judge:
                                 "an own zone was shown before resume",
                                 f"{island} {zone} {serial} at {self.t(got)} by {witness}",
                             )
+
+    def waits_again(self, island, known):
+        """A restore takes back the answers since its backup, and no others."""
+        return any(
+            wait > answer
+            and not any(
+                s["island"] == island
+                and s["backup"] <= answer < s["started"]
+                and wait > s["stopped"]
+                for s in self.restores
+            )
+            for answer in known["answers"]
+            for wait in known["waits"]
+        )
 
     def inboxes(self):
         over, boxes, questions = self.events["over"][0]["at"], defaultdict(dict), defaultdict(list)
@@ -826,7 +845,7 @@ class Judge:
                     + " whose ticket is older than a restore" * restored,
                     f"{where} {known['places']}",
                 )
-            if known["pending"] > known["answered"] or "reopened" in known:
+            if self.waits_again(island, known) or "reopened" in known:
                 ordered = self.during(
                     (
                         "subscribe",
