@@ -48,6 +48,10 @@ Only the options that won were built. The others were ruled out by reading. Wait
 - **A lead that had only been read was real.** An island that finds out that it was formed again was meant to withhold its replicas. `Replicas.awaitOrigin` only called `refresh`, which keeps a zone withheld and never begins to.
   The old test passed because there the island found out before its first copy came. `RollbackTest.soItDoesACopyThatItHadBegunToShow` takes the copy from an island that never knew it, and failed until the zone was withheld outright.
 - **`adopt --dry-run` would have counted a mark as a zone that stays.** It now says that the zone is removed.
+- **Wrong guess: barring the zones is enough at home.** It is while all of them wait. Once a parent zone was resumed, it denied the names of a suffix that still waited and had no zone, and those of a zone that was left out and then removed.
+  Whatever awaits `resume` now has an awaited claim, as a zone on its way from another island does.
+- **The record broke three of its own rules at first, and none was the product's fault.** It lost sight of the first updates after a restore, because 0.4's rule gave each secondary one whole transfer there; the ceilings removed that rule.
+  It demanded a leap of 100 million, where a ceiling may be nearer. And it called a ticket "pending again" whose answer had come after the backup, which a restore loses. It now excuses exactly those answers.
 - **The simulation's own rules needed the pause.** P5 and "a valid update is taken" now excuse an island from its restore until `resume` is visible, and `RESTORED_STAYS_SHUT` demands the opposite for that time.
   `Blackout` failed in one seed of 200, where a fetched alias led into an own zone. It now waits for `resume`, with the link down, which also shows that the order needs none.
   `Hiding` used to stop counting records as secret at a restore. It now repeats the order before `resume`, and counts them throughout.
