@@ -2,6 +2,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -447,16 +448,19 @@ class Operator:
             return any(alarm["kind"] == "zone-moved" for alarm in status["alarms"])
 
     def is_settled(self, zone, holder):
-        """Whether the authority and the holder know of a deed to it that no offer follows."""
-        for island in dict.fromkeys(["earth", holder]):
-            titles = (self.order(island, "federation", None) or {}).get("titles", [])
-            for title in (each for each in titles if each["suffix"] == zone):
-                deed = title.get("deed") or {"holder": None}
-                if deed["holder"] != holder or any(
-                    offer["generation"] > deed["generation"] for offer in title["offers"]
-                ):
-                    return False
-        return self.keeps_moved_zone(holder) is False
+        """Whether the holder has heard all that the authority has, and nothing is left to sign."""
+        known, heard = (
+            [
+                each
+                for each in (self.order(island, "federation", None) or {}).get("titles", [])
+                if each["suffix"] == zone
+            ]
+            for island in ("earth", holder)
+        )
+        if not known or known != heard or not known[0].get("deed"):
+            return False
+        takers = [known[0]["deed"]["holder"], *(offer["taker"] for offer in known[0]["offers"])]
+        return takers[0] == takers[-1] == holder and self.keeps_moved_zone(holder) is False
 
     def move(self, zone, called_off):
         old = self.c.origin[zone].value.decode()
@@ -548,10 +552,19 @@ class Operator:
             self.rest(5, 15)
 
     def subscribe_again(self):
-        """An island refuses to subscribe to a zone while that is its own."""
+        """An island refuses to subscribe to its own zone, so its configs may have to drop it."""
         for island, zones in world.WHOLE.items():
             if "subscribe" in self.options.faults and "move.earth." in zones:
                 self.order(island, "subscribe?patterns=move.earth.", done=[404])
+                status = self.c.call(self.members[island][0], "/v1/status")["reply"]
+                if "move.earth." in status["feeds"]["patterns"]:
+                    continue
+                for node in self.c.island(island):
+                    config = self.lab / node / "node.toml"
+                    kept = json.dumps([zone for zone in zones if zone != "move.earth."])
+                    text = re.sub(r"(?m)^replicate = .*", f"replicate = {kept}", config.read_text())
+                    config.with_suffix(".edit").write_text(text)
+                    config.with_suffix(".edit").replace(config)
 
     def jobs(self):
         """Faults strike one island at a time, beside the link's faults and two operators."""
