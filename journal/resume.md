@@ -63,3 +63,10 @@ Only the options that won were built. The others were ruled out by reading. Wait
 - A wrong `form --new` is as harmful as a plain `form` was. The island still finds out from its first neighbour, and then closes.
 - A site that is formed over a week after `init`, or from configs written by hand, needs `--new`.
 - A lookup does no new work, and an update tests one flag.
+
+## Checks
+
+| check | result |
+|---|---|
+| three faults planted by `checks/plant RESTORED`: the island serves, takes updates, or offers its epoch before `resume` | caught by seeds 6, 12 and 22 |
+| the record, with the time of `resume` forged 2 s later | the judge names 15 zones that were shown too early |
