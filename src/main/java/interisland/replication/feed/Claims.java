@@ -123,6 +123,7 @@ final class Claims {
     Deeds deeds = tenures.deeds();
     NavigableSet<Name> bounds = new TreeSet<>(tenures.awaited().keySet());
     bounds.addAll(tenures.state.unlisted);
+    bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {
       if (!feed.own && feed.state.deeds != null) {
@@ -151,7 +152,7 @@ final class Claims {
     }
     Feed feed = registry.feeds.get(holder);
     if (holder.equals(context.island())) {
-      return registry.tenures.awaited().containsKey(name)
+      return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsResume(name)
           ? Claim.awaited(name, holder)
           : new Claim(name, holder, true);
     }
