@@ -62,6 +62,9 @@ The timeline is never cut within an epoch. An origin that adds 100,000 zones one
 - **A whole replica was replaced unseen** if its origin no longer had the history to compare. The copy's stamp now shows the fork.
 - **The tests' rollback was not one.** It took the zones back and left the store, so a removed zone came back with no history. `Archipelago.copyDisk` now takes both back.
 - **A wrong guess about the simulation.** All disks went back in one instant, and the island refused to start, because a late message from the lost time was still in its network. That is the product being right. The machines now stay off for two seconds.
+- **A move dropped the only copy.** A deed made every island drop its replica at once, forked or not, and the alarm went with it. Keeping only those that are known to have forked is not enough:
+  after a rollback in a blackout, the deed arrives a round trip ahead of the fork's news. So a whole replica is now withheld until the giver's list drops it, and the timeline then decides as for any removal.
+  The price is a wait if the deed arrives and the list does not. A restored island does not wait, and nor does a new holder whose replica has the digest that the deed names.
 - **Unheard is not forgotten.** The first version barred a refilled replica whenever it could not prove one branch. A reply can overtake the list that names its run, so seed 35 barred a zone whose serial had merely come round, with no rollback at all.
   The same mistake took a hub's copy for a fork if a reply had overtaken a new listing. Both now wait for the list.
 

@@ -201,7 +201,15 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "the zone " + apex + " is copied from another server");
     }
-    if (replica.zones().snapshot().get(apex) != null) {
+    Zone held = replica.zones().snapshot().get(apex);
+    if (held != null && !held.info().origin().equals(replica.island())) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island's replica of %s may have changes that %s has lost. It goes with that island's next zone list."
+                  + " If `forked-history` is raised, `zone export` the replica if you need it, and `adopt %2$s`")
+              .formatted(apex, held.info().origin()));
+    }
+    if (held != null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the zone " + apex + " is already here; `interisland zone load` changes it");

@@ -6,6 +6,7 @@ import interisland.federation.Deeds;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.zone.Claim;
+import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
 import java.util.Comparator;
@@ -50,6 +51,20 @@ final class Claims {
     reassignmentDue = true;
   }
 
+  /** See {@link Moves#keeps}. */
+  boolean keeps(@Nullable Zone zone) {
+    return registry.moves.keeps(zone);
+  }
+
+  /**
+   * Whether a replica holds its place against another origin's zone, until its own feed drops it.
+   */
+  boolean isTaken(@Nullable Zone zone) {
+    Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
+    return keeps(zone)
+        || (zone != null && feed != null && feed.state.withdrawn.contains(zone.apex()));
+  }
+
   /** Whether an origin's list may answer and deny a name. */
   boolean speaksFor(Feed feed, Name name) {
     Deed deed = registry.tenures.deeds().of(name);
@@ -62,9 +77,12 @@ final class Claims {
 
   /** Shows the claims if they may have changed, and moves the replicas that have to follow. */
   void review(Replicas replicas, Serving serving) {
-    if (!reviewDue) {
-      return;
+    while (reviewDue) {
+      reviewOnce(replicas, serving);
     }
+  }
+
+  private void reviewOnce(Replicas replicas, Serving serving) {
     reviewDue = false;
     registry.tenures.state.unlisted.removeIf(name -> !lacksListedDeeds(name));
     Zones before = context.editor().snapshot();

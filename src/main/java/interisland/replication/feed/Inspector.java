@@ -321,6 +321,7 @@ final class Inspector {
             && feed.state.offeredEpoch <= Math.max(feed.epoch(), feed.state.adoptedEpoch)
             && (!feed.listed()
                 || !feed.state.refills.isEmpty()
+                || !feed.state.withdrawn.isEmpty()
                 || origin(feed, topology).zonesBehind() > feed.stopped().size());
     if (waits) {
       stalls.waiting(

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
@@ -18,10 +19,10 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the replicas in step when a suffix changes hands. A replica goes as soon as its origin's
- * list no longer speaks for it. An own zone is <em>ceded</em>: it may be the only copy, so it
- * stays, unserved, until the new origin has that very version, or an operator removes it. The state
- * loop owns it.
+ * Keeps the replicas in step when a suffix changes hands. A replica is no longer shown once its
+ * origin's list does not speak for it, and goes unless it is {@linkplain #keeps kept}. An own zone
+ * is <em>ceded</em>: it may be the only copy, so it stays, unserved, until the new origin has that
+ * very version, or an operator removes it. The state loop owns it.
  */
 final class Moves {
   /** Our own zones under another island's deed. This follows from the zones and the deeds. */
@@ -90,8 +91,57 @@ final class Moves {
   private void dropUnlisted(Replicas replicas) {
     for (Zone zone : context.editor().snapshot().all()) {
       Feed feed = registry.find(zone.info().origin());
-      if (feed != null && !feed.own && !registry.claims.speaksFor(feed, zone.apex())) {
-        replicas.remove(feed, zone.apex());
+      if (feed == null || feed.own) {
+        continue;
+      }
+      Listing listing = feed.catalog.get(zone.apex());
+      if (!registry.claims.speaksFor(feed, zone.apex())) {
+        if (keeps(zone)) {
+          replicas.withdraw(feed, zone.apex());
+        } else {
+          replicas.remove(feed, zone.apex());
+        }
+      } else if (listing != null && feed.state.withdrawn.contains(zone.apex())) {
+        replicas.place(feed, listing);
+      }
+    }
+  }
+
+  /**
+   * Whether a replica stays, unshown, though its suffix has left its origin. That origin may have
+   * gone back in time, so that a whole replica is the only copy of some changes. A deed does not
+   * show that. The origin's next list does, and leaves it together with the deed.
+   */
+  boolean keeps(@Nullable Zone zone) {
+    Feed feed = zone == null || !zone.whole() ? null : registry.feeds.get(zone.info().origin());
+    if (zone == null || feed == null || feed.own) {
+      return false;
+    }
+    Name apex = zone.apex();
+    Listing listing = feed.catalog.get(apex);
+    if (listing == null || feed.held(listing.id()) == null) {
+      return feed.isSetAside(apex);
+    }
+    if (feed.state.forked.contains(listing.id())) {
+      return !feed.state.refills.contains(listing.id());
+    }
+    // A restored island's replica is only its backup's, and one that the deed names has lost
+    // nothing.
+    Papers.Promise promise = registry.tenures.awaited().get(apex);
+    boolean dispensable =
+        feed.state.unconfirmed || (promise != null && promise.matches(zone.head().digest()));
+    return (feed.state.withdrawn.contains(apex) || !dispensable)
+        && registry.topology().isIsland(feed.origin)
+        && (feed.wants(apex) || ZonePattern.anyMatches(registry.settings.patterns, apex));
+  }
+
+  /** Drops the replicas that were kept, once nobody wants them or their origin is gone. */
+  void dropUnwanted(Replicas replicas, Feed feed) {
+    for (Name apex : List.copyOf(feed.state.withdrawn)) {
+      Listing listing = feed.catalog.get(apex);
+      if (listing != null && !replicas.isEntitled(feed, apex) && !keeps(context.zone(apex))) {
+        replicas.place(feed, listing);
+        feed.endSession();
       }
     }
   }
@@ -101,6 +151,7 @@ final class Moves {
     Zone zone = context.zone(listing.apex());
     boolean present = zone != null && zone.info().origin().equals(feed.origin);
     return entitled == gaining
+        && !keeps(zone)
         && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
   }
 

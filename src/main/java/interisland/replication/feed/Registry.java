@@ -230,10 +230,12 @@ final class Registry {
       }
       noteKeys(feed, now.federation.party(origin));
       if (!feed.own) {
+        moves.dropUnwanted(replicas, feed);
         rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);
       }
     }
     unreconciled.clear();
+    claims.review(replicas, serving); // a replica that nobody wants now may have freed a place
   }
 
   /** After a reload, and after each log entry that may have changed the plan. */

@@ -86,7 +86,9 @@ final class Replicas {
 
   /** Stops showing a zone that is set aside. It can still be exported. */
   void withdraw(Feed feed, Name apex) {
-    feed.state.withdrawn.add(apex);
+    if (!feed.state.withdrawn.add(apex)) {
+      return;
+    }
     context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
     listener.zoneChanged(apex);
   }
@@ -127,11 +129,15 @@ final class Replicas {
   void place(Feed feed, Listing listing) {
     Name apex = listing.apex();
     Zone zone = context.zone(apex);
-    if (!isEntitled(feed, apex)
-        || (zone != null && zone.info().origin().equals(context.island()))) {
+    boolean itsOwn = zone != null && zone.info().origin().equals(feed.origin);
+    if (itsOwn && !isEntitled(feed, apex) && claims.get().keeps(zone)) {
+      withdraw(feed, apex);
+    } else if (!isEntitled(feed, apex)
+        || (zone != null && zone.info().origin().equals(context.island()))
+        || (!itsOwn && claims.get().isTaken(zone))) {
       letGo(feed, listing);
       remove(feed, apex);
-    } else if (zone == null || !zone.info().origin().equals(feed.origin)) {
+    } else if (zone == null || !itsOwn) {
       makePartial(feed, listing, 0);
     } else if (mustShrink(feed, listing)) {
       shrink(feed, listing);
@@ -301,7 +307,9 @@ final class Replicas {
 
   void remove(Feed feed, Name apex) {
     boolean forked = feed.state.forkedPartials.remove(apex);
-    feed.state.withdrawn.remove(apex);
+    if (feed.state.withdrawn.remove(apex) && !isEntitled(feed, apex)) {
+      claims.get().reassignSoon(); // another origin may be waiting for its place
+    }
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().origin().equals(feed.origin)) {
       if (!forked) {
@@ -418,7 +426,8 @@ final class Replicas {
       withheld =
           (withheld && feed.state.unconfirmed)
               || sequence < holding.floor()
-              || feed.state.unproven.has(listing.apex());
+              || feed.state.unproven.has(listing.apex())
+              || feed.state.withdrawn.contains(listing.apex());
     }
     ZoneInfo info =
         new ZoneInfo(
