@@ -92,7 +92,14 @@ public final class Misses {
   /** The name's zone is between two origins, so there is nobody to ask yet. */
   public static boolean isAwaited(Zones zones, Name anchor) {
     Claim claim = zones.claim(anchor);
-    return claim != null && claim.awaited() && zones.enclosing(anchor) == null;
+    Zone zone = zones.enclosing(anchor);
+    if (claim == null || zone == null) {
+      return claim != null && claim.awaited();
+    }
+    // A whole copy from before the move holds its place for now.
+    return zone.whole()
+        && zone.info().withheld()
+        && (claim.awaited() || !claim.island().equals(zone.info().origin()));
   }
 
   public static @Nullable String islandOf(Zones zones, Name anchor) {
