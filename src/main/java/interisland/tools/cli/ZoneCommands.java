@@ -283,7 +283,7 @@ final class ZoneCommands {
         return "%s has moved away, and this island no longer keeps it.".formatted(zone);
       }
       if (result.path("kept").asBoolean()) {
-        return ("%s goes as soon as its new island has this version or lists another, and can be exported until then. --force removes it now.")
+        return "%s goes as soon as its new island has this version or lists another, and can be exported until then. --force removes it now."
             .formatted(zone);
       }
       return "Removed %s, which was at serial %s.".formatted(zone, result.path("serial"));
