@@ -105,8 +105,8 @@ class Lab:
     def __init__(self, folder: Path, prefix: Sequence[str]) -> None:
         self.folder, self.prefix = folder, prefix
 
-    def run(self, *words: object) -> None:
-        command = [*self.prefix, PRODUCT, "lab", *map(str, words), "--dir", self.folder]
+    def run(self, *words: object, program: Sequence[str] = ()) -> None:
+        command = [*self.prefix, PRODUCT, *program, "lab", *map(str, words), "--dir", self.folder]
         with tempfile.TemporaryFile("w+") as output:  # not a pipe: the nodes may inherit it
             code = subprocess.run(command, stdout=output, stderr=output).returncode
             output.seek(0)
@@ -199,6 +199,7 @@ def lab_up(
     relays: Sequence[str] = (),
     speed: int = 1,
     prefix: Sequence[str] = (),
+    switched: bool = True,
 ) -> Iterator[Lab]:
     def lines(table: Table) -> list[str]:
         return [f"{key} = {json.dumps(value)}" for key, value in table.items()]
@@ -211,7 +212,7 @@ def lab_up(
     (folder / "scenario.toml").write_text("\n".join(text) + "\n")
     lab = Lab(folder / "lab", prefix)
     try:
-        lab.run("up", folder / "scenario.toml")
+        lab.run("up", folder / "scenario.toml", program=() if switched else ("last-0.4",))
         yield lab
     finally:
         subprocess.run([PRODUCT, "lab", "down", "--dir", lab.folder], capture_output=True)

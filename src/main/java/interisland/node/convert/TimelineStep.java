@@ -5,9 +5,13 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Prelude;
+import interisland.replication.feed.wire.Prelude.Addition;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.Timeline;
 import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -33,7 +37,8 @@ final class TimelineStep implements Step {
       ByteReader key = new ByteReader(row.key());
       key.skip(Keyspace.TABLE_BYTES);
       String origin = key.text();
-      begin(new Timeline(store, origin), Format4.tree(row.value()), origin.equals(old.island()));
+      begin(
+          old, new Timeline(store, origin), Format4.tree(row.value()), origin.equals(old.island()));
     }
   }
 
@@ -49,11 +54,24 @@ final class TimelineStep implements Step {
     return feed.path("nextZoneId").asLong(Catalog.MAX_NUMBER);
   }
 
-  /** The numbers that were given out still show which zones an earlier rollback has forgotten. */
-  private static void begin(Timeline timeline, ObjectNode feed, boolean own) {
+  /** The additions so far still show which zones an earlier rollback has forgotten. */
+  private static void begin(Format4 old, Timeline timeline, ObjectNode feed, boolean own) {
     long nextZone = own ? feed.path("lastZoneId").asLong() + 1 : nextZone(feed);
     long promised = own ? feed.path("beat").path("time").asLong() : 0;
-    timeline.take(new Timeline.News(0, List.of(), new Timeline.End(0, nextZone)), promised, 0);
+    Stream<Addition> additions =
+        own
+            ? Stream.concat(
+                old.table(Keyspace.FEED, NUMBERINGS).stream()
+                    .map(row -> addition(Format4.tree(row.value()))),
+                Stream.of(Addition.end(nextZone)))
+            : feed.path("numberings").path("batches").valueStream().map(TimelineStep::addition);
+    var end = new Timeline.End(0, nextZone);
+    timeline.take(
+        new Timeline.News(0, List.of(), end, new Prelude(additions.toList())), promised, 0);
     timeline.flush();
+  }
+
+  private static Addition addition(JsonNode batch) {
+    return new Addition(batch.path("firstId").asLong(0), batch.path("check").asInt(0));
   }
 }

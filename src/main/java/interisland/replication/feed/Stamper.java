@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Prelude;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.Timeline;
 import java.nio.ByteBuffer;
@@ -107,7 +108,8 @@ final class Stamper {
     return new Timeline.News(
         newEpoch ? 0 : own.timeline.size(),
         runs,
-        new Timeline.End(own.state.stamper.last.position(), nextZone));
+        new Timeline.End(own.state.stamper.last.position(), nextZone),
+        newEpoch ? Prelude.NONE : own.timeline.prelude());
   }
 
   /**

@@ -9,6 +9,8 @@ import interisland.node.gateway.Island;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Prelude;
+import interisland.replication.feed.wire.Prelude.Addition;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.Timeline;
@@ -37,8 +39,27 @@ class TimelineStepTest {
           .isNotEmpty()
           .allMatch(id -> id < held.partsAtZone(told));
       assertThat(held.partsAtZone(told)).isLessThan(Catalog.MAX_NUMBER);
+      assertThat(held.prelude().additions()).isNotEmpty().isSubsetOf(told.prelude().additions());
       assertThat(earth.old().table(Keyspace.FEED, 19)).isNotEmpty();
       assertThat(rows(earth, Keyspace.FEED.key(19).toBytes())).isEmpty();
+    }
+  }
+
+  @Test
+  void aNumberThatWasGivenOutAgainBeforeTheSwitchShowsAForgottenZone() throws IOException {
+    try (Converted earth = Converted.of("earth", folder);
+        Converted replica = Converted.of("tharsis", folder)) {
+      Timeline.News told = new Timeline(earth.store(), "earth").since(-1);
+      Timeline held = new Timeline(replica.store(), "earth");
+      Addition last = held.prelude().additions().getLast();
+      List<Addition> otherBranch = new ArrayList<>(told.prelude().additions());
+      otherBranch.set(otherBranch.indexOf(last), new Addition(last.firstZone(), last.check() + 1));
+
+      assertThat(held.partsAtZone(told)).isGreaterThan(last.firstZone());
+      assertThat(
+              held.partsAtZone(
+                  new Timeline.News(0, told.runs(), told.end(), new Prelude(otherBranch))))
+          .isEqualTo(last.firstZone());
     }
   }
 

@@ -26,7 +26,8 @@ public enum FeedTable {
   CARRIED_HEADS(17),
   RUNS(40),
   TIMELINE_TIPS(41),
-  LINEAGES(42);
+  LINEAGES(42),
+  PRELUDES(50);
 
   private final int code;
 

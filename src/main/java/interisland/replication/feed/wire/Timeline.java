@@ -34,8 +34,12 @@ public final class Timeline {
   /** The position of the last change, and the first free zone number. */
   public record End(long last, long nextZone) {}
 
-  /** What brings a timeline up to date: how many of its runs stay, those that follow, the end. */
-  public record News(int kept, List<Run> runs, End end) {
+  /**
+   * What brings a timeline up to date: how many of its runs stay, those that follow, the end.
+   *
+   * @param prelude it counts only if no run stays
+   */
+  public record News(int kept, List<Run> runs, End end, Prelude prelude) {
     void write(ByteWriter out, long time) {
       out.varint(kept).varint(runs.size());
       Run before = new Run(0, 0, 0, 0);
@@ -45,6 +49,9 @@ public final class Timeline {
         before = run;
       }
       new Stamp(0, end.last - time).write(out).varint(end.nextZone);
+      if (kept == 0) {
+        prelude.write(out);
+      }
     }
 
     static News read(ByteReader in, long time) {
@@ -57,7 +64,8 @@ public final class Timeline {
         before = new Run(id, after, after + in.varint(), before.firstZone + in.varint());
         runs.add(before);
       }
-      return new News(kept, runs, new End(Stamp.read(in).position() + time, in.varint()));
+      End end = new End(Stamp.read(in).position() + time, in.varint());
+      return new News(kept, runs, end, kept == 0 ? Prelude.read(in) : Prelude.NONE);
     }
   }
 
@@ -92,12 +100,15 @@ public final class Timeline {
 
   private final Store store;
   private final byte[] tipKey;
+  private final byte[] preludeKey;
 
   /** By their places, from 0. */
   private final StoredMap<Row> rows;
 
   private Tip tip;
   private boolean unsaved;
+  private Prelude prelude;
+  private boolean preludeUnsaved;
 
   /** A hash chained over the runs. */
   private byte[] chain;
@@ -109,6 +120,13 @@ public final class Timeline {
     byte[] saved = store.get(tipKey);
     tip = saved == null ? UNTOLD : Cbor.decode(saved, Tip.class);
     chain = chainOfFirst(size());
+    preludeKey = FeedTable.PRELUDES.key(origin).toBytes();
+    byte[] earlier = store.get(preludeKey);
+    prelude = earlier == null ? Prelude.NONE : Cbor.decode(earlier, Prelude.class);
+  }
+
+  public Prelude prelude() {
+    return prelude;
   }
 
   public int size() {
@@ -160,7 +178,8 @@ public final class Timeline {
     int shared = shared(news);
     int fresh = shared - news.kept;
     long there = fresh < news.runs.size() ? news.runs.get(fresh).firstZone : news.end.nextZone;
-    return shared < size() ? Math.min(there, run(shared).firstZone) : there;
+    long parted = shared < size() ? Math.min(there, run(shared).firstZone) : there;
+    return news.kept == 0 ? Math.min(parted, prelude.partsAtZone(news.prelude)) : parted;
   }
 
   /** Whether a run has come since that version of the feed. */
@@ -178,7 +197,7 @@ public final class Timeline {
       kept--;
     }
     List<Run> runs = rows.rows().tailMap((long) kept).values().stream().map(Row::run).toList();
-    return new News(kept, runs, tip.end);
+    return new News(kept, runs, tip.end, prelude);
   }
 
   /** What a heartbeat signs: the root of its zone list, and the timeline as the news leaves it. */
@@ -199,6 +218,11 @@ public final class Timeline {
   public void take(@Nullable News news, long time, long version) {
     End end = news == null ? tip.end : news.end;
     boolean changed = !end.equals(tip.end);
+    if (news != null && news.kept == 0 && !news.prelude.equals(prelude)) {
+      prelude = news.prelude;
+      preludeUnsaved = true;
+      changed = true;
+    }
     if (news != null) {
       chain = chainAfter(news);
       int place = shared(news);
@@ -216,6 +240,10 @@ public final class Timeline {
 
   public void flush() {
     rows.flush();
+    if (preludeUnsaved) {
+      store.put(preludeKey, Cbor.encode(prelude));
+      preludeUnsaved = false;
+    }
     if (unsaved) {
       store.put(tipKey, Cbor.encode(tip));
       unsaved = false;
