@@ -253,6 +253,14 @@ class UpdaterTest {
   }
 
   @Test
+  void norALargeOneThatWasUnderWay() {
+    CompletableFuture<Applied> underWay = updater.apply(List.of(large("a")));
+    replica.entry(() -> tables.setClaims(List.of(new Claim(EARTH, "luna", false))));
+    assertThat(replica.await(underWay).refusal()).hasMessageContaining("moved to the island luna");
+    assertThat(Serials.of(zone().soa())).isOne();
+  }
+
+  @Test
   void refusalsNameTheirCause() {
     Map.of(
             "luna.",

@@ -120,6 +120,24 @@ class BranchesTest {
   }
 
   @Test
+  void aForgottenZoneStaysThoughAnotherHasComeAndGoneUnderItsNumber() {
+    Runnable rollBack = earth.copyDisk(folder);
+    earth.add("late.earth", 3);
+    subscribe(ceres, "late.earth.");
+    sea.awaitEqual("late.earth", earth, ceres);
+    Head held = ceres.zone("late.earth").head();
+    unheard(
+        () -> {
+          rollBack.run();
+          earth.add("other.earth", 3);
+          earth.replica.entry(() -> earth.remove(Name.of("other.earth")));
+        });
+
+    assertThat(ceres.shows("late.earth", held)).isTrue();
+    assertThat(ceres.alarms()).singleElement().asString().contains("forked-history", "late.earth");
+  }
+
+  @Test
   void newLeadersAloneMakeNoRemovalAFork() {
     hold(true);
     earth.replica.state.interrupted();

@@ -37,6 +37,9 @@ class CrowdedMoveTest {
     assertThat(luna.suffixes.closed()).isEmpty();
     requireStaysHome(luna, VAULT);
     requireStaysHome(luna, "job3099.lab.earth.");
+
+    luna.order(new FeedCommand.Publish(Archipelago.patterns("*.lab.earth.")));
+    sea.awaitEqual("job3099.lab.earth.", luna, mars);
   }
 
   @Test
@@ -44,6 +47,9 @@ class CrowdedMoveTest {
     luna.order(new FeedCommand.Hide(ownPatterns(Choice.MAX_PATTERNS)));
     move();
     requireStaysHome(luna, VAULT);
+
+    luna.order(new FeedCommand.Open(List.of(Name.of("lab.earth."))));
+    sea.awaitEqual(VAULT, luna, mars);
   }
 
   @Test

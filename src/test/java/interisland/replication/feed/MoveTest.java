@@ -316,6 +316,20 @@ class MoveTest {
   }
 
   @Test
+  void aRestoredPartialReplicaShowsItAgainThen() {
+    Move move = new Move(THROUGH_HUB).begin();
+    move.restoreVesta();
+    move.sea.run(200_000);
+    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.MISS);
+
+    move.sea.offer(FARM, "nobody");
+    move.take(ALL_HEAR).sea.run(130_000);
+
+    assertThat(move.answer(move.vesta).status()).isEqualTo(Answer.Status.OK);
+    move.settleOn(move.earth, move.luna);
+  }
+
+  @Test
   void earthsCopyIsNeverServedAgainOnceLunaHasChangedTheZone() {
     Move move = new Move(THROUGH_HUB).begin().take(ALL_HEAR).take(List.of(Step.LUNA_ADDS));
     move.sea.offer(FARM, "nobody");
