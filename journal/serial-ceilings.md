@@ -66,6 +66,11 @@ That would last for good, so `zone set --incremental` takes the operator's word 
 - Past 2^31, a file's serial 1 is "newer" than the zone's, so adding the old file met the ceiling. A smaller number that is newer only far round the circle now counts as old.
 - `Supersede` first carried a map keyed by names, which the log could write and not read. 14 of the first 40 seeds stopped on it.
 
+## A fix that lost
+
+Seed 35 barred a partial replica with no restore and no fork. Its origin had jumped the serial round the circle, and a reply overtook the heartbeat that names its new run.
+17a2a145 kept the bar, and lifted it once a heartbeat had proved the branch. That raised a false alarm meanwhile, so the simulation's check had to allow it. It was undone, since a replica that waits for the heartbeat needs no change to the check.
+
 ## Cost
 
 An edit costs two comparisons, and each zone of a command costs two reads of the store. The table has the CPU time of the state's thread for a transaction of one record, on a lone gateway with a backup.
