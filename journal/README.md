@@ -131,6 +131,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
 | [record-false-alarms](record-false-alarms.md) | two reports of lost and repeated updates that were the judge's fault |
 | [loosened-checks](loosened-checks.md) | an independent judgement of the checks that were changed after they failed |
+| [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
 | [history-checker](history-checker.md) | checking the promises on real processes |
