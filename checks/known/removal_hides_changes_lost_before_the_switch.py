@@ -31,7 +31,7 @@ def order(at, *words):
 
 def start_earth():
     lab.run("start", "earth-1")
-    wait_for(lambda: lab.serial(earth, "earth."), 60, "no verdict: Earth is back")
+    wait_for(lambda: http(earth["http"] + "/healthz")[0] == 200, 60, "no verdict: Earth is back")
 
 
 with scratch() as folder:
