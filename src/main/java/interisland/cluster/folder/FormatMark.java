@@ -29,11 +29,20 @@ public final class FormatMark {
 
   /** Gives the folder a mark, durably, unless it has one. */
   public static void ensure(Disk disk, byte... contents) {
-    Path file = disk.root().resolve(FILE);
+    ensureIn(disk.root(), disk, contents);
+  }
+
+  /** Marks contents that are set aside from a marked folder, so that this version opens them. */
+  static void passOn(Disk disk, Path setAside) {
+    read(disk.root()).ifPresent(contents -> ensureIn(setAside, disk, contents));
+  }
+
+  private static void ensureIn(Path folder, Disk disk, byte[] contents) {
+    Path file = folder.resolve(FILE);
     try {
       if (!Files.exists(file)) {
         disk.sync(Files.write(file, contents));
-        disk.sync(disk.root());
+        disk.sync(folder);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -55,6 +55,7 @@ final class Replacement {
       Folders.list(within(kept, journal)).forEach(disk::sync);
       disk.sync(within(kept, journal));
     }
+    FormatMark.passOn(disk, kept);
     disk.sync(kept);
     if (refill && Files.exists(aside.resolve(REFILLED))) {
       Folders.delete(aside);

@@ -140,6 +140,7 @@ class ReplacementTest {
     assertThat(kept.resolve(node.disk.root().relativize(ran))).exists();
     assertThat(kept.resolve("log")).exists();
     assertThat(kept.resolve("tickets")).exists();
+    assertThat(FormatMark.read(kept)).as("the mark, without which 0.4 would open it").isPresent();
   }
 
   private static List<String> setAside(Disk disk) {
