@@ -134,6 +134,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
+| [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |
@@ -607,6 +608,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `narrowed_suffix_forgets_island_in_between` | fixed | [notes](bugs/narrowed_suffix_forgets_island_in_between.md) |
 | `first_islands_list_frees_zone_hidden_in_between` | fixed by [deeds](deeds.md) | [notes](bugs/first_islands_list_frees_zone_hidden_in_between.md) |
 | `disputed-zone-above-raises-no-alarm` | open | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
+| `rollback_before_the_switch` | fixed | [notes](checking-timelines-ages-and-the-switch.md#the-forgotten-zone) |
+| `removal_hides_changes_lost_before_the_switch` | open | [notes](checking-timelines-ages-and-the-switch.md#the-forgotten-update) |
 | `removal_after_deep_rollback_stays_served` | fixed by [timelines](timelines.md) | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
 | `first_miss_in_a_move_floods_heartbeats` | fixed | [notes](bugs/first_miss_in_a_move_floods_heartbeats.md) |
 | `preloaded_names_cannot_be_dropped` | fixed | [notes](bugs/preloaded-names-cannot-be-dropped.md) |

@@ -75,4 +75,4 @@ The simulation catches each fault in `checks/plant` under `FORGOTTEN`. It seldom
 - `Witness` compared hash chains at the origin before a copy. So it also caught a snapshot of memory that resumed with no step of the clock, if the origin could be reached. Now that is caught only if a reply comes before the copy, or the copy is at the names' own version.
 - A segment's one stamp can set aside a removed zone that lost nothing. That needs a real rollback, and errs towards keeping.
 - An origin that has lost the history to compare is still taken to have forked, even if its timeline has the stamp. Only the chain could rule out a snapshot of memory.
-- The converter drops the last 16 additions. An island that hears of an earlier rollback only after the switch knows just the numbers that were not given out again.
+- The converter first dropped the earlier additions, which [lost a zone](checking-timelines-ages-and-the-switch.md#the-forgotten-zone). It now keeps them as a prelude. Earlier changes still have no stamps.
