@@ -134,6 +134,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
+| [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |

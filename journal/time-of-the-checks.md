@@ -1,0 +1,37 @@
+# The time of the checks
+
+## The problem
+
+`.ci/run` took 1,597 s on c1116320, on an idle machine of 32 cores. Every change waits for it, and the aim was half of that with no check dropped or loosened.
+
+One run on a machine that was busy with other work showed where the time went.
+
+| stage on c1116320 | time |
+|---|---|
+| Maven: format, lints, unit tests and process tests, in turn, on 8 forks | 576 s |
+| the unit tests, summed over classes | 989 s; the longest are `SimulationTest` (131 s, on two threads) and `CatchUpTest` (79 s) |
+| the process tests, summed over classes | 2,040 s; the longest is `UpgradeIT` (210 s), which built three old releases each time |
+| the history checker, afterwards | about 2 minutes |
+| the scripts of known bugs, afterwards | the rest, so about half. They were not timed apart |
+
+The wrong guess was that the unit tests were the cost. They are on two cores, where they take 27 minutes. On 32 cores the scripts of known bugs were, and they gate nothing: their runner always exits with 0.
+
+## What was changed
+
+| change | gain |
+|---|---|
+| The scripts of known bugs are a job of their own, `.ci/known-bugs` | about 13 minutes, by subtraction |
+| The lints, the benchmark's own tests and the history checker run beside the unit tests | about 2 minutes |
+| The unit tests get a fork for every two cores, and the same 150 seeds a thread for every four | not measured apart |
+| Old releases are built once, into a cache, beside the unit tests. The tests of upgrades are a class for each release | not measured apart |
+
+The first three took the same tests to 559 s, on a machine at a load of 30 to 47. The tests of the switch and of the new rules came later, and add to that.
+At fc81eb05 the run took 817 s at a load of 50 to 80.
+
+## What was left alone
+
+- **More forks for the process tests.** They judge times, and each lab has up to ten processes. They keep four cores a fork, and nothing runs beside them. They are now over half of the run.
+- **Longest first.** Surefire orders classes by time only from a file that an earlier run wrote, and a fresh clone has none. Splitting the long classes does the same job.
+- **Splitting `CatchUpTest`.** It is shorter than the simulation's seeds, so it would gain nothing yet.
+
+`bin/test` now runs every stage even after one has failed, and ends with each stage's outcome and time.
