@@ -65,6 +65,8 @@ The timeline is never cut within an epoch. An origin that adds 100,000 zones one
 - **A move dropped the only copy.** A deed made every island drop its replica at once, forked or not, and the alarm went with it. Keeping only those that are known to have forked is not enough:
   after a rollback in a blackout, the deed arrives a round trip ahead of the fork's news. So a whole replica is now withheld until the giver's list drops it, and the timeline then decides as for any removal.
   The price is a wait if the deed arrives and the list does not. A restored island does not wait, and nor does a new holder whose replica has the digest that the deed names.
+- **Stamps do not replace all of `Witness`.** We deleted its comparison of chains before a copy, and moved its tests from a snapshot of memory to one of the disk, calling the rest a limit.
+  An independent check showed that this was a regression, since 0.4 caught that fork whenever the origin could be reached. The comparison is back as `FetchedHeads`, without the numberings, and so are the tests.
 - **Unheard is not forgotten.** The first version barred a refilled replica whenever it could not prove one branch. A reply can overtake the list that names its run, so seed 35 barred a zone whose serial had merely come round, with no rollback at all.
   The same mistake took a hub's copy for a fork if a reply had overtaken a new listing. Both now wait for the list.
 
@@ -72,7 +74,7 @@ The simulation catches each fault in `checks/plant` under `FORGOTTEN`. It seldom
 
 ## What is left
 
-- `Witness` compared hash chains at the origin before a copy. So it also caught a snapshot of memory that resumed with no step of the clock, if the origin could be reached. Now that is caught only if a reply comes before the copy, or the copy is at the names' own version.
+- A snapshot of memory that resumes with no step of the clock is seen only by the hash chains. A hub's copy that overtakes the origin's answer then still replaces the names, as it did for every rollback in 0.4.
 - A segment's one stamp can set aside a removed zone that lost nothing. That needs a real rollback, and errs towards keeping.
 - An origin that has lost the history to compare is still taken to have forked, even if its timeline has the stamp. Only the chain could rule out a snapshot of memory.
 - The converter drops the last 16 additions. An island that hears of an earlier rollback only after the switch knows just the numbers that were not given out again.

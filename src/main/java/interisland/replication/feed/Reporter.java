@@ -112,9 +112,11 @@ final class Reporter {
     if (!state.open) {
       begin(feed, upstream);
       Opening.of(context, feed).forEach(open -> send(feed, upstream, state.session, open));
+      FetchedHeads.tell(context, feed, upstream);
     } else if (state.widened) {
       state.widened = false;
       send(feed, upstream, state.session, new Control.Widen(state.wanted));
+      FetchedHeads.tell(context, feed, upstream);
     } else {
       state.reportedAt = context.replica().time();
       send(feed, upstream, state.session, acknowledge(feed));

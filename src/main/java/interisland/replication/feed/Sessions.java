@@ -130,6 +130,18 @@ final class Sessions implements Transport.Reader {
               from,
               control,
               (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
+      case Control.Compare question -> {
+        Feed feed = registry.get().find(origin);
+        if (feed != null) {
+          new FetchedHeads(context, replicas).compare(feed, from, control.session(), question);
+        }
+      }
+      case Control.Diverged answer -> {
+        Feed feed = registry.get().find(origin);
+        if (feed != null) {
+          new FetchedHeads(context, replicas).diverged(feed, from, answer);
+        }
+      }
       case Control.Steer steer ->
           withSubscriber(
               from, control, (feed, subscriber) -> serving.steer(feed, subscriber, steer));

@@ -191,7 +191,8 @@ class WholeForOthersTest {
     Partials behind = ceres.addPartials();
     ceres.replica.entry(() -> HELD.forEach(name -> behind.want(name, Type.A, false)));
     sea.run(70_000);
-    Runnable rollBack = earth.copyDisk(folder);
+    // With the origin silent, only its stamps can show the fork, and they need a new run.
+    Runnable rollBack = originSilent ? earth.copyDisk(folder) : earth.copyMemory(folder);
     sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;
     earth.edit("earth");
     sea.run(70_000);
@@ -212,7 +213,7 @@ class WholeForOthersTest {
   }
 
   private void expectForkFromCopy(Path folder, int otherTransactions) {
-    Runnable rollBack = earth.copyDisk(folder);
+    Runnable rollBack = earth.copyMemory(folder);
     earth.edit("earth");
     sea.run(70_000);
     Head held = hub.zone("earth").head();

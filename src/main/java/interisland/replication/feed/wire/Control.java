@@ -33,6 +33,8 @@ public record Control(String origin, long session, Body body) {
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
   private static final int STEER = 18;
+  private static final int COMPARE = 30;
+  private static final int DIVERGED = 31;
 
   /** What is said. */
   public sealed interface Body {}
@@ -58,6 +60,12 @@ public record Control(String origin, long session, Body body) {
 
   /** Has these zones sent {@link Mode#APART} from their positions on, or paused again. */
   public record Steer(List<Position> positions) implements Body {}
+
+  /** Asks whether these heads of partial replicas are of the receiver's history of that epoch. */
+  public record Compare(long epoch, List<Position> heads) implements Body {}
+
+  /** In no session: these of them are not. */
+  public record Diverged(List<Position> heads) implements Body {}
 
   /** A parked message waits until this many messages of the lane have come. */
   public record Await(SessionStream lane, long messages) implements Body {}
@@ -179,6 +187,9 @@ public record Control(String origin, long session, Body body) {
         table.u8(FORKED).varint(forked.ids().size());
         forked.ids().forEach(id -> ids.write(table, id));
       }
+      case Compare compare ->
+          writePositions(table.u8(COMPARE).varint(compare.epoch()), compare.heads());
+      case Diverged diverged -> writePositions(table.u8(DIVERGED), diverged.heads());
       case Steer steer -> writePositions(table.u8(STEER), steer.positions());
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
@@ -232,6 +243,8 @@ public record Control(String origin, long session, Body body) {
                   MAX_CONFIRMATIONS,
                   () -> new Progress(ids.read(in), confirmed(in), number(in) - 1)));
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
+      case COMPARE -> new Compare(in.varint(), positions(in));
+      case DIVERGED -> new Diverged(positions(in));
       case STEER -> new Steer(positions(in));
       case AWAIT ->
           new Await(
