@@ -8,6 +8,7 @@ It did not run the new tests against c1116320: most need orders that 0.4.0 lacks
 **`WholeForOthersTest` was eased, and that hides a regression.** Its origin went back to a snapshot of memory, and now goes back to a copy of its disk, under a new leader.
 With `copyMemory` in place of `copyDisk`, three cases that passed on c1116320 fail: a full copy replaces fetched names from the lost time, with no `forked-history`.
 [The limits](../docs/reference/limits.md) lists this, but it is not an impossible pair, since 0.4.0 asked the origin to compare. It needs a snapshot of memory that resumes with no step of the clock.
+This [has since been mended](timelines.md#what-it-found-and-what-failed): the origin compares again, and those cases use `copyMemory`.
 
 ## What was restored
 
