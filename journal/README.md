@@ -135,6 +135,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
+| [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |
