@@ -17,6 +17,8 @@ public record Prelude(List<Addition> additions) {
   public static final Prelude NONE = new Prelude(List.of());
 
   /**
+   * One heartbeat that gave out zone numbers.
+   *
    * @param check a hash of its zones' apexes and of the check before
    */
   public record Addition(long firstZone, int check) {
