@@ -1,11 +1,11 @@
 # Checking timelines, ages and the switch
 
 An independent check read the code of [timelines](timelines.md), of the ages of remote zones and of [the switch](the-switch.md). It then tried the likeliest breaks on labs, by the manual's steps.
-It found two losses, both where a rollback meets the switch. One is fixed, and one is open.
+It found two losses, both where a rollback meets the switch. Both are fixed.
 
 ## The promises
 
-- An island tells a zone that its origin removed from one that it forgot, and keeps the second. It raises no fork without a rollback.
+- An island tells a zone that its origin removed from one that it forgot, and keeps the second. It raises no fork without a rollback, except as the last fix below says.
 - No other island's wall clock makes a zone look fresh by more than 10 s.
 - The switch loses nothing that was acknowledged or shown, skips no serial and answers every open ticket.
 - A link between a switched party and another pauses under two alarms, which end by themselves.
@@ -25,7 +25,7 @@ Each lab began on the last 0.4. Islands had one gateway unless the row says othe
 | After the switch, Earth's clock is an hour ahead. Its changes wait a minute at a hub while Earth is dead. | 152 s after Earth's death, the whole replica's age read 146 s and the partial one's 148 s. Believing the clock would have given about 90 s. |
 | Both switch. Earth adds a zone, goes back to its folder of 0.4, adds and removes another zone, and switches again. | Mars kept the zone, its replica and its fetched name, under `forked-history`. |
 | The same, but the lost zone and the rollback both come before Earth's first switch. | **Mars dropped the only copy of the zone.** Fixed. |
-| Before its switch, Earth goes back past an update and removes that zone. | **Mars drops the only copy of the update.** Open. |
+| Before its switch, Earth goes back past an update and removes that zone. | **Mars dropped the only copy of the update.** Fixed. |
 
 ## The forgotten zone
 
@@ -34,7 +34,7 @@ The two parties need only be out of touch from the rollback until both have swit
 
 | option | verdict |
 |---|---|
-| Keep every zone that the first list after the switch lacks. | Each ordinary removal or `hide` during the pause would raise a false fork. |
+| Keep every zone that the first list after the switch lacks. | A zone that was removed or hidden during the pause would go on being served. |
 | Turn the old additions into runs. | Runs are signed and counted from the first. An origin knows all its additions and a hub only 16, so the heartbeats that a hub keeps would no longer verify. |
 | Put them before the first run, unsigned, and compare the stretch that both sides know. | Chosen, as `Prelude`. It costs about 6 bytes an addition in a whole list, until the origin's next epoch. |
 
@@ -42,10 +42,14 @@ The origin's prelude is whole and has an end, so this also covers more than 16 a
 
 ## The forgotten update
 
-A change from before the switch has no stamp, so every timeline covers it. If the zone is still listed, its hash chain shows the fork. If the origin has removed it, nothing is left to compare. Version 0.4 had this fault too.
-`checks/known/removal_hides_changes_lost_before_the_switch.py` shows it, and passes if the update comes after the switch.
+A change from before the switch has no stamp, so every timeline covered it. If the zone is still listed, its hash chain shows the fork. If the origin has removed it, nothing is left to compare. Version 0.4 had this fault too.
+`checks/mended/removal_hides_changes_lost_before_the_switch.py` shows it.
 
-The origin does keep the last sequence and digest of each zone that it removed. A fix would set an unstamped replica aside in silence, ask the origin for those, and drop the replica only if they fit. That needs a new exchange, which was not built.
+The origin keeps the last sequence and digest of each zone that it removed, so a replica could ask for those. But they prove nothing to a replica that lags, and a hidden zone has none.
+So the rule is the cautious one. A session's first list may have a prelude and no run in common with the island's timeline. An unstamped whole replica that this list lacks is set aside.
+
+That has a cost. A zone that is removed, hidden or moved during the pause raises `forked-history` with no rollback, and its names miss until `adopt`. So does one whose removal is an origin's first change after the switch, if a session opens just then.
+Asking for the digest would spare most of those alarms, and was not built.
 
 ## Read, with no fault found
 

@@ -77,4 +77,4 @@ The simulation catches each fault in `checks/plant` under `FORGOTTEN`. It seldom
 - A snapshot of memory that resumes with no step of the clock is seen only by the hash chains. A hub's copy that overtakes the origin's answer then still replaces the names, as it did for every rollback in 0.4.
 - A segment's one stamp can set aside a removed zone that lost nothing. That needs a real rollback, and errs towards keeping.
 - An origin that has lost the history to compare is still taken to have forked, even if its timeline has the stamp. Only the chain could rule out a snapshot of memory.
-- The converter first dropped the earlier additions, which [lost a zone](checking-timelines-ages-and-the-switch.md#the-forgotten-zone). It now keeps them as a prelude. Earlier changes still have no stamps.
+- The converter first dropped the earlier additions, which [lost a zone](checking-timelines-ages-and-the-switch.md#the-forgotten-zone). It now keeps them as a prelude. Earlier changes have no stamps, so a zone that the first list after the switch lacks is [set aside](checking-timelines-ages-and-the-switch.md#the-forgotten-update), even if it lost nothing.

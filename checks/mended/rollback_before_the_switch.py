@@ -2,7 +2,7 @@
 late.earth., which Mars holds whole. Mars switches, so the link pauses. Earth goes back to the copy,
 adds and removes another zone, removes old.earth., and switches too.
 Wrong: Mars takes late.earth. for removed, and drops the only copy with no alarm.
-Right: it keeps that zone under `forked-history`, and drops old.earth.
+Right: it serves that zone under `forked-history`, and no longer serves old.earth.
 Promise: feeds.md, "An origin that goes back".
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import os
@@ -63,4 +63,4 @@ with scratch() as folder:
         late, old = lab.serial(mars, LATE), lab.serial(mars, OLD)
         print(f"At Mars, {LATE} is at {late} and {OLD} at {old}; alarms: {alarms}")
         need(late and "forked-history" in alarms, "the forgotten zone is dropped")
-        need(not old, "the removed zone is kept")
+        need(not old, "the removed zone is served")

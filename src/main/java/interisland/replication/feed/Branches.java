@@ -205,11 +205,12 @@ record Branches(Context context, Replicas replicas, Serving serving) {
     }
   }
 
-  /** Whether a whole replica that is leaving the list has a change that its origin lacks. */
+  /** Whether a whole replica that is leaving the list may have a change that its origin lacks. */
   static boolean hasOwnChanges(Feed feed, Listing leaving) {
+    Stamp changed = feed.lineage(leaving.apex()).changed();
     return feed.held(leaving.id()) != null
         && !feed.state.unproven.has(leaving.apex())
-        && !feed.timeline.covers(feed.lineage(leaving.apex()).changed());
+        && (changed.isStart() ? feed.state.startInDoubt : !feed.timeline.covers(changed));
   }
 
   static boolean isForgotten(Feed feed, Name apex) {

@@ -220,6 +220,9 @@ final class BulletinReceiver {
     } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
       state.forgottenFrom = news == null ? null : feed.timeline.partsAtZone(news);
+      // A session's first list comes before any comparison of the hash chains.
+      state.startInDoubt =
+          list.bulletin.complete() && news != null && feed.timeline.doubtsStart(news);
       feed.timeline.take(news, told.time(), state.version + 1);
       if (feed.list(deeds)) {
         claimsChanged.run();
@@ -242,6 +245,7 @@ final class BulletinReceiver {
   private void taken(Feed feed) {
     Feed.State state = feed.state;
     state.forgottenFrom = null;
+    state.startInDoubt = false;
     state.beating = true;
     state.rejection = null;
     if (state.offeredEpoch <= feed.epoch()) {

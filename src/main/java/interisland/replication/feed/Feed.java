@@ -181,6 +181,10 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable Long forgottenFrom;
 
+    /** While a list is taken: whether it leaves open that changes with no stamp are known to it. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean startInDoubt;
+
     Unproven unproven = new Unproven();
 
     /** The forked zones that the origin has hidden or removed. They are kept, and not shown. */

@@ -40,6 +40,7 @@ class TimelineStepTest {
           .allMatch(id -> id < held.partsAtZone(told));
       assertThat(held.partsAtZone(told)).isLessThan(Catalog.MAX_NUMBER);
       assertThat(held.prelude().additions()).isNotEmpty().isSubsetOf(told.prelude().additions());
+      assertThat(held.doubtsStart(told)).isTrue();
       assertThat(earth.old().table(Keyspace.FEED, 19)).isNotEmpty();
       assertThat(rows(earth, Keyspace.FEED.key(19).toBytes())).isEmpty();
     }

@@ -182,6 +182,14 @@ public final class Timeline {
     return news.kept == 0 ? Math.min(parted, prelude.partsAtZone(news.prelude)) : parted;
   }
 
+  /**
+   * Whether the news has a history before its first run, and no run in common with this timeline.
+   * It may then lack a change of that time, as those have no stamps.
+   */
+  public boolean doubtsStart(News news) {
+    return shared(news) == 0 && !news.prelude.additions().isEmpty();
+  }
+
   /** Whether a run has come since that version of the feed. */
   public boolean hasRunAfter(long version) {
     return size() > 0 && row(size() - 1).version > version;

@@ -1,9 +1,10 @@
 """Input: Earth and Mars run the last 0.4, and Mars holds lab.earth. whole. Earth's folder is
 copied, and the zone gets an update. Mars switches, so the link pauses. Earth goes back to the copy,
 removes the zone, and switches too.
-Fault: Mars drops its replica, the only copy of that update, with no alarm. A change from before the
-switch has no stamp, so every timeline covers it (Branches.hasOwnChanges).
-Right: it sets the zone aside under `forked-history`.
+Wrong: Mars drops its replica, the only copy of that update, with no alarm. A change from before the
+switch has no stamp.
+Right: it sets the zone aside under `forked-history`, until `adopt`. A zone that is removed once
+the link is back is dropped with no alarm.
 Promise: feeds.md, "An origin that goes back".
 --control switches both before the update. Run from the root of a checkout. Exits 1 while the fault
 is there."""
@@ -17,16 +18,23 @@ import time
 from lab import PRODUCT, contact, http, island, lab_up, need, scratch, wait_for, write_zone
 
 ZONE = "lab.earth."
+IDLE = "idle.earth."
 
 
 def run(*words):
     command = [PRODUCT, *map(str, words)]
     done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     need(done.returncode == 0, f"no verdict: {words[:2]} failed: {done.stderr.strip()}")
+    return done.stdout
 
 
 def order(at, *words):
-    run(*words, "--dir", lab.folder, "--island", at)
+    return run(*words, "--dir", lab.folder, "--island", at)
+
+
+def is_forked():
+    alarms = http(mars["http"] + "/v1/status")[1]["alarms"]
+    return any(alarm["kind"] == "forked-history" for alarm in alarms)
 
 
 def start_earth():
@@ -35,10 +43,10 @@ def start_earth():
 
 
 with scratch() as folder:
-    zones = [write_zone(folder, "earth."), write_zone(folder, ZONE)]
+    zones = [write_zone(folder, "earth."), write_zone(folder, ZONE), write_zone(folder, IDLE)]
     islands = {
         "earth": island("earth.", zones, nodes=1),
-        "mars": island("mars.", [], ["earth.", ZONE, "new.earth."], nodes=1),
+        "mars": island("mars.", [], ["earth.", ZONE, IDLE, "new.earth."], nodes=1),
     }
     with lab_up(folder, islands, [contact("earth", "mars", 0.05)], switched=False) as lab:
         earth, mars = lab.nodes("earth")[0], lab.nodes("mars")[0]
@@ -63,5 +71,11 @@ with scratch() as folder:
         wait_for(lambda: lab.serial(mars, "new.earth."), 120, "no verdict: Earth's new list")
         time.sleep(3)
 
-        alarms = [alarm["kind"] for alarm in http(mars["http"] + "/v1/status")[1]["alarms"]]
-        need("forked-history" in alarms, f"Mars has dropped {ZONE}; alarms: {alarms}")
+        need(is_forked(), f"Mars has dropped {ZONE}")
+        need("10.0.0.1" in order("mars", "zone", "export", ZONE), "the export lacks the update")
+        order("mars", "adopt", "earth", "--accept-loss")
+        wait_for(lambda: not is_forked(), 60, "the adoption ends the alarm")
+        order("earth", "zone", "remove", IDLE, "--force")
+        wait_for(lambda: not lab.serial(mars, IDLE), 60, "the later removal arrives")
+        time.sleep(3)
+        need(not is_forked(), "a later removal is taken for a fork")
