@@ -2,6 +2,8 @@ package interisland.node.convert;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import interisland.replication.feed.FeedCommand;
 
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
@@ -46,6 +48,14 @@ class DeedsStepTest {
       assertThat(made.island().suffixes().outdatedZones()).containsExactly(LEAVING);
       assertThat(made.zones().get(LEAVING).size()).isPositive();
       assertThat(made.island().suffixes().closed()).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyAForcedOrderRemovesItAsNoDeedHasCheckedTheNewOriginsFile() throws IOException {
+    try (Converted made = Converted.of("earth", folder)) {
+      assertThatThrownBy(() -> made.island().feeds().apply(new FeedCommand.Release(LEAVING)))
+          .hasMessageContaining("--force");
     }
   }
 
