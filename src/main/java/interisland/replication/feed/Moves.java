@@ -110,7 +110,13 @@ final class Moves {
    */
   boolean release(Name apex) {
     Zone zone = context.suffixes().isOutdated(apex) ? context.zone(apex) : null;
-    if (zone != null && isOurs(apex) && !isSuperseded(apex)) {
+    if (zone != null && registry.tenures.state.unpromised.contains(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("no deed names this version of %s, so it may have the only copy of some updates."
+                  + " `zone export` it, see that the zone which replaces it has them, and then remove it with --force")
+              .formatted(apex));
+    } else if (zone != null && isOurs(apex) && !isSuperseded(apex)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("the suffix of %s has come back without that zone, so this may be its only copy."

@@ -59,7 +59,8 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   private void outdateLostZones(Deeds before, Deeds after) {
     for (Zone zone : context.editor().snapshot().all()) {
       if (zone.info().origin().equals(context.island()) && !isKept(zone.apex(), before, after)) {
-        context.suffixes().outdated(zone.apex());
+        Deed deed = after.of(zone.apex());
+        registry.tenures.outdate(zone, deed != null && !deed.giver().equals(Deed.NOBODY));
       }
     }
     List.copyOf(registry.tenures.awaited().keySet()).stream()
@@ -125,7 +126,8 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   }
 
   /**
-   * With {@code unchecked}, a zone that is here already stays current only if it is that version.
+   * With {@code unchecked}, a zone that is here already stays current only if it began as that
+   * version.
    */
   private void await(Papers.Apex apex, boolean unchecked) {
     Name name = apex.name();
@@ -139,14 +141,16 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     if (zone != null
         && own
         && promise != null
-        && promise.matches(zone.head().digest())
+        && (promise.matches(zone.head().digest()) || registry.tenures.wasAddedAs(name, promise))
         && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
       registry.tenures.acknowledge(name, promise);
       return;
     }
-    context.suffixes().outdated(name);
+    if (zone != null && own) {
+      registry.tenures.outdate(zone, false);
+    }
     if (apex.ceiling() != null) {
       serials.takeOver(name, apex.ceiling());
     }

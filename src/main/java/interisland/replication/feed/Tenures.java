@@ -37,6 +37,12 @@ final class Tenures {
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     SortedSet<Name> released = new TreeSet<>();
 
+    /** Our outdated zones that may have updates which no deed has named. Only force removes one. */
+    SortedSet<Name> unpromised = new TreeSet<>();
+
+    /** The first digests of the zones that were added under a closed suffix with no promise. */
+    SortedMap<Name, byte[]> addedAs = new TreeMap<>();
+
     /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
     long version;
   }
@@ -105,13 +111,35 @@ final class Tenures {
   /** A zone has been added or replaced here, from a file, a primary or a resolver. */
   void replaced(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
-    Zone zone = promise == null ? null : context.zone(apex);
-    if (promise != null && zone != null && isCurrent(zone)) {
+    Zone zone = context.zone(apex);
+    state.unpromised.remove(apex);
+    state.addedAs.remove(apex);
+    if (zone == null || !isCurrent(zone)) {
+      return;
+    }
+    if (promise != null) {
       endWait(apex);
       if (promise.matches(zone.head().digest())) {
         acknowledge(apex, promise);
       }
+    } else if (zone.whole() && context.suffixes().awaitsPublish(apex)) {
+      state.addedAs.put(apex, zone.head().digest()); // the deed's papers may be still to come
     }
+  }
+
+  /** Whether the zone was added as the promised version, whatever has changed in it since. */
+  boolean wasAddedAs(Name apex, Papers.Promise promise) {
+    byte[] digest = state.addedAs.get(apex);
+    return digest != null && promise.matches(digest);
+  }
+
+  /** Withholds an own zone. If it was served until now, notes whether a deed names this version. */
+  void outdate(Zone zone, boolean promised) {
+    if (!zone.info().barred()) {
+      var _ = promised ? state.unpromised.remove(zone.apex()) : state.unpromised.add(zone.apex());
+    }
+    state.addedAs.remove(zone.apex());
+    context.suffixes().outdated(zone.apex());
   }
 
   /** Tells the island that keeps a zone for export that this one now has that very version. */

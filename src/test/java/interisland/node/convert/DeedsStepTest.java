@@ -3,7 +3,6 @@ package interisland.node.convert;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import interisland.replication.feed.FeedCommand;
 
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
@@ -11,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedCommand;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.io.IOException;
