@@ -250,6 +250,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.awaited().containsKey(apex);
   }
 
+  /** Whether an outdated zone may have updates that no deed has named. */
+  public boolean isUnpromised(Name apex) {
+    return registry().tenures.state.unpromised.contains(apex);
+  }
+
   /** See {@link Tenures#isPromised}. */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
     return registry().tenures.isPromised(apex, digest, force);

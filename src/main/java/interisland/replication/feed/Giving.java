@@ -61,9 +61,16 @@ record Giving(Context context, Registry registry) {
   /** Signs the deed that is {@link #due}, and says whether there was one. Only in a command. */
   boolean sign(Hiding hiding) {
     Deed deed = due();
-    if (deed != null) {
-      boolean stays = deed.holder().equals(context.island());
-      context.directory().convey(deed, stays ? new byte[0] : papers(deed.suffix(), hiding));
+    if (deed != null && deed.holder().equals(context.island())) {
+      context.directory().convey(deed, new byte[0]);
+    } else if (deed != null) {
+      Predicate<Name> goes = goesWith(deed.suffix());
+      context.directory().convey(deed, papers(deed.suffix(), hiding));
+      for (Zone zone : context.editor().snapshot().all()) {
+        if (zone.info().origin().equals(context.island()) && goes.test(zone.apex())) {
+          registry.tenures.outdate(zone, true);
+        }
+      }
     }
     return deed != null;
   }

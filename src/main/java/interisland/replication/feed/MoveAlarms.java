@@ -37,7 +37,12 @@ record MoveAlarms(Context context, Registry registry) {
     Name apex = outdated.first();
     String holder = Objects.requireNonNullElse(registry.topology().owner(apex), "no island");
     String step;
-    if (holder.equals(context.island())) {
+    if (registry.tenures.state.unpromised.contains(apex)) {
+      step =
+          ("No deed names this version, so it may have the only copy of some updates. `zone export` it, see"
+                  + " that the zone which replaces it at %s has them, and run `interisland zone remove %s --force`")
+              .formatted(holder, apex);
+    } else if (holder.equals(context.island())) {
       step =
           "Its suffix is here now, but this is not the version that came with it. `zone export` this copy"
               + " if you need it, `zone remove` it, and `zone add` the last island's export";

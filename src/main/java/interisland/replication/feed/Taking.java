@@ -59,8 +59,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   private void outdateLostZones(Deeds before, Deeds after) {
     for (Zone zone : context.editor().snapshot().all()) {
       if (zone.info().origin().equals(context.island()) && !isKept(zone.apex(), before, after)) {
-        Deed deed = after.of(zone.apex());
-        registry.tenures.outdate(zone, deed != null && !deed.giver().equals(Deed.NOBODY));
+        registry.tenures.outdate(zone, false); // unless our own signing has just withheld it
       }
     }
     List.copyOf(registry.tenures.awaited().keySet()).stream()

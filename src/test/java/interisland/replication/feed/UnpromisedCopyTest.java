@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.zone.Zone;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A copy with updates that no deed has named is neither set aside needlessly nor dropped. */
 class UnpromisedCopyTest {
@@ -58,6 +61,22 @@ class UnpromisedCopyTest {
 
     sea.offer(FARM, "mars");
     sea.run(70_000);
+    requireKept(earth);
+  }
+
+  @Test
+  void soDoesOneThatForgotItsDeedAndWentOnWithTheZone(@TempDir Path folder) {
+    sea.found("luna");
+    earth.add(FARM, 3);
+    sea.run(70_000);
+    Runnable goBack = earth.copyDisk(folder);
+    sea.offer(FARM, "luna");
+    sea.run(70_000);
+    goBack.run();
+    earth.edit(FARM);
+    earth.order(new DirectoryCommand.Replace(mars.directory.federation()));
+    sea.run(70_000);
+
     requireKept(earth);
   }
 
