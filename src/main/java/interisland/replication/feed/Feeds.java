@@ -528,6 +528,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void finishEntry() {
     followDeeds();
     publisher.finishEntry(registry().own());
+    hiding.followSuffixes();
     registry().reconcile(replicas);
     hiding.followSuffixes();
     // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
