@@ -35,13 +35,13 @@ The second and third were found by reading. `UnpromisedCopyTest` has all three, 
 |---|---|
 | Refuse while the standing deed has no giver. It stores nothing. | It fails once the suffix moves on, and misses the second way. |
 | Note a zone as unpromised if the deed that outdates it has no giver. | Built first. It misses the third way, where the deed is the island's own. |
-| Note every zone that is outdated while it is served, unless by the island's own signing. | Chosen. Only `--force` removes such a copy, and its alarm says why. |
-| Also force the removal of a restored island's copy that was never resumed. | Not built. It has taken no update since the backup, and the usual recovery would need `--force`. |
+| Note every zone that is outdated while it is served, unless by the island's own signing. | Built second, to spare a restored giver `--force`. It misses the third way if the island is then restored, which is what the runbook advises after a rollback. |
+| Note the zones that the island signs over, and trust no other. | Chosen. It asks for evidence, and needs no step in the converter. Only `--force` removes another copy, and its alarm says why. |
 
 A refusal alone would still stop the new island's zone for no reason. So an island remembers the first digest of a zone that it adds under a closed suffix,
 and goes on with the zone if the papers name that. On real processes the zone then kept its update, the hidden zone stayed hidden, and the old island dropped its copies unasked.
 
-It costs one set and one map in the feeds' settings, and `--force` at the end of a move that began under 0.4.
+It costs one set and one map in the feeds' settings, and `--force` for the old copy after a restore from before the move, or in a move that began under 0.4.
 
 ## Wrong guesses
 
@@ -57,5 +57,3 @@ It costs one set and one map in the feeds' settings, and `--force` at the end of
 
 Merged names, `salvage`, `form --rebuilt`, two authorities, islands of three gateways, and moves of signed, followed or resolvers' zones were not run here.
 Nor were statements that arrive in different orders, or reloads, beyond the restarts in the new tests. The reading of the deeds, lists and claims showed no fault of those two kinds.
-
-One gap is known from reading. An island that goes back in time, takes updates, and is then backed up and restored before it hears its own deed has a copy that is not noted as unpromised.

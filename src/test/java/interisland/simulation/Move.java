@@ -201,8 +201,8 @@ final class Move implements Story {
   private Optional<Runnable> stepAt(Site site, Island island) {
     boolean holds = site.name().equals(island.directory().federation().holder(apex));
     if (island.suffixes().isOutdated(apex)) {
-      // Only a restore can bring a suffix back without its zone, and only an island that has
-      // forgotten its deed can go on with the zone.
+      // Only a restore can bring a suffix back without its zone, and an island that has
+      // forgotten its deed cannot tell what that named.
       boolean forced = (holds && zones.hasRestored()) || island.feeds().isUnpromised(apex);
       return Optional.of(
           () ->

@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * lists it, so the directory stays as it is and parties that convert apart still agree.
  *
  * <ul>
- *   <li>An own zone under another island's suffix becomes outdated, and only force removes it.
+ *   <li>An own zone under another island's suffix becomes outdated.
  *   <li>A zone that was on its way here is awaited, and any file may fill it.
  *   <li>One that was on its way to another island misses until that island's first new list.
  *   <li>A suffix whose earlier islands had yet to say what they hid is closed.
@@ -47,8 +47,6 @@ final class DeedsStep implements Step {
     ObjectNode tenures = settings.putObject("tenures").putPOJO("deeds", deeds.all());
     ObjectNode awaited = tenures.putObject("awaited");
     ArrayNode unlisted = tenures.putArray("unlisted");
-    ArrayNode unpromised = tenures.putArray("unpromised");
-    ceded(old, deeds).forEach(unpromised::addPOJO);
     for (Name apex : onTheirWay(before)) {
       if (!old.island().equals(deeds.holder(apex))) {
         unlisted.addPOJO(apex);
@@ -76,7 +74,11 @@ final class DeedsStep implements Step {
   public void amend(Format4 old, Island island) {
     JsonNode before = old.row(SETTINGS).orElseThrow();
     Deeds deeds = deeds(before);
-    ceded(old, deeds).forEach(island.suffixes()::outdated);
+    for (Zone zone : old.zones().all()) {
+      if (!old.island().equals(deeds.holder(zone.apex()))) {
+        island.suffixes().outdated(zone.apex());
+      }
+    }
     Stream<Name> unheard = names(before.path("doubts").valueStream(), "suffix");
     Stream<Name> unnamed =
         fitsAsPatterns(before)
@@ -90,14 +92,6 @@ final class DeedsStep implements Step {
         .distinct()
         .filter(suffix -> old.island().equals(deeds.holder(suffix)))
         .forEach(suffix -> island.suffixes().arrived(suffix, true));
-  }
-
-  private static Stream<Name> ceded(Format4 old, Deeds deeds) {
-    return old.zones().all().stream()
-        .filter(zone -> zone.info().origin().equals(old.island()))
-        .map(Zone::apex)
-        .filter(apex -> !old.island().equals(deeds.holder(apex)))
-        .sorted();
   }
 
   private static Deeds deeds(JsonNode settings) {

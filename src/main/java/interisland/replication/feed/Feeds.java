@@ -250,9 +250,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.awaited().containsKey(apex);
   }
 
-  /** Whether an outdated zone may have updates that no deed has named. */
+  /** See {@link Tenures#isUnpromised}. */
   public boolean isUnpromised(Name apex) {
-    return registry().tenures.state.unpromised.contains(apex);
+    return registry().tenures.isUnpromised(apex);
   }
 
   /** See {@link Tenures#isPromised}. */

@@ -64,13 +64,9 @@ record Giving(Context context, Registry registry) {
     if (deed != null && deed.holder().equals(context.island())) {
       context.directory().convey(deed, new byte[0]);
     } else if (deed != null) {
-      Predicate<Name> goes = goesWith(deed.suffix());
+      List<Zone> leaving = currentZones(goesWith(deed.suffix()));
       context.directory().convey(deed, papers(deed.suffix(), hiding));
-      for (Zone zone : context.editor().snapshot().all()) {
-        if (zone.info().origin().equals(context.island()) && goes.test(zone.apex())) {
-          registry.tenures.outdate(zone, true);
-        }
-      }
+      leaving.forEach(zone -> registry.tenures.state.handedOver.add(zone.apex()));
     }
     return deed != null;
   }
@@ -80,16 +76,12 @@ record Giving(Context context, Registry registry) {
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
     SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
     serials.removed().stream().filter(goes).forEach(apex -> promises.put(apex, null));
-    for (Zone zone : context.editor().snapshot().all()) {
-      if (zone.info().origin().equals(context.island())
-          && goes.test(zone.apex())
-          && !context.suffixes().isOutdated(zone.apex())) {
-        promises.put(
-            zone.apex(),
-            zone.whole()
-                ? new Papers.Promise(Papers.brief(zone.head().digest()), context.island())
-                : Papers.Promise.ANY);
-      }
+    for (Zone zone : currentZones(goes)) {
+      promises.put(
+          zone.apex(),
+          zone.whole()
+              ? new Papers.Promise(Papers.brief(zone.head().digest()), context.island())
+              : Papers.Promise.ANY);
     }
     registry
         .tenures
@@ -113,6 +105,13 @@ record Giving(Context context, Registry registry) {
                 apexes)
             .toBytes();
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  private List<Zone> currentZones(Predicate<Name> goes) {
+    return context.editor().snapshot().all().stream()
+        .filter(zone -> zone.info().origin().equals(context.island()))
+        .filter(zone -> goes.test(zone.apex()) && !context.suffixes().isOutdated(zone.apex()))
+        .toList();
   }
 
   private @Nullable Ceiling ceiling(OwnSerials serials, Name apex) {

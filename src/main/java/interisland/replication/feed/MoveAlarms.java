@@ -37,7 +37,7 @@ record MoveAlarms(Context context, Registry registry) {
     Name apex = outdated.first();
     String holder = Objects.requireNonNullElse(registry.topology().owner(apex), "no island");
     String step;
-    if (registry.tenures.state.unpromised.contains(apex)) {
+    if (registry.tenures.isUnpromised(apex)) {
       step =
           ("No deed names this version, so it may have the only copy of some updates. `zone export` it, see"
                   + " that the zone which replaces it at %s has them, and run `interisland zone remove %s --force`")

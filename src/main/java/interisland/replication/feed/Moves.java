@@ -161,7 +161,7 @@ final class Moves {
    */
   boolean release(Name apex) {
     Zone zone = context.suffixes().isOutdated(apex) ? context.zone(apex) : null;
-    if (zone != null && registry.tenures.state.unpromised.contains(apex)) {
+    if (zone != null && registry.tenures.isUnpromised(apex)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("no deed names this version of %s, so it may have the only copy of some updates."

@@ -59,7 +59,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   private void outdateLostZones(Deeds before, Deeds after) {
     for (Zone zone : context.editor().snapshot().all()) {
       if (zone.info().origin().equals(context.island()) && !isKept(zone.apex(), before, after)) {
-        registry.tenures.outdate(zone, false); // unless our own signing has just withheld it
+        registry.tenures.outdate(zone.apex());
       }
     }
     List.copyOf(registry.tenures.awaited().keySet()).stream()
@@ -144,12 +144,11 @@ record Taking(Context context, Registry registry, Hiding hiding) {
         && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
+      registry.tenures.state.handedOver.remove(name);
       registry.tenures.acknowledge(name, promise);
       return;
     }
-    if (zone != null && own) {
-      registry.tenures.outdate(zone, false);
-    }
+    registry.tenures.outdate(name);
     if (apex.ceiling() != null) {
       serials.takeOver(name, apex.ceiling());
     }

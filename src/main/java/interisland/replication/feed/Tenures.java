@@ -37,8 +37,8 @@ final class Tenures {
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     SortedSet<Name> released = new TreeSet<>();
 
-    /** Our outdated zones that may have updates which no deed has named. Only force removes one. */
-    SortedSet<Name> unpromised = new TreeSet<>();
+    /** Our outdated zones that are as a deed of ours named them. */
+    SortedSet<Name> handedOver = new TreeSet<>();
 
     /** The first digests of the zones that were added under a closed suffix with no promise. */
     SortedMap<Name, byte[]> addedAs = new TreeMap<>();
@@ -112,7 +112,7 @@ final class Tenures {
   void replaced(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
-    state.unpromised.remove(apex);
+    state.handedOver.remove(apex);
     state.addedAs.remove(apex);
     if (zone == null || !isCurrent(zone)) {
       return;
@@ -133,13 +133,15 @@ final class Tenures {
     return digest != null && promise.matches(digest);
   }
 
-  /** Withholds an own zone. If it was served until now, notes whether a deed names this version. */
-  void outdate(Zone zone, boolean promised) {
-    if (!zone.info().barred()) {
-      var _ = promised ? state.unpromised.remove(zone.apex()) : state.unpromised.add(zone.apex());
-    }
-    state.addedAs.remove(zone.apex());
-    context.suffixes().outdated(zone.apex());
+  /** Whether an outdated zone may have updates that no deed has named. Only force removes it. */
+  boolean isUnpromised(Name apex) {
+    return context.suffixes().isOutdated(apex) && !state.handedOver.contains(apex);
+  }
+
+  /** Withholds an own zone. Another island may change it from now on. */
+  void outdate(Name apex) {
+    state.addedAs.remove(apex);
+    context.suffixes().outdated(apex);
   }
 
   /** Tells the island that keeps a zone for export that this one now has that very version. */

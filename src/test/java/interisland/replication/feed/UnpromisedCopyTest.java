@@ -10,6 +10,8 @@ import interisland.zone.Zone;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy with updates that no deed has named is neither set aside needlessly nor dropped. */
 class UnpromisedCopyTest {
@@ -64,8 +66,9 @@ class UnpromisedCopyTest {
     requireKept(earth);
   }
 
-  @Test
-  void soDoesOneThatForgotItsDeedAndWentOnWithTheZone(@TempDir Path folder) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatForgotItsDeedAndWentOnWithTheZone(boolean thenRestored, @TempDir Path folder) {
     sea.found("luna");
     earth.add(FARM, 3);
     sea.run(70_000);
@@ -74,6 +77,9 @@ class UnpromisedCopyTest {
     sea.run(70_000);
     goBack.run();
     earth.edit(FARM);
+    if (thenRestored) {
+      earth.restoreClosed();
+    }
     earth.order(new DirectoryCommand.Replace(mars.directory.federation()));
     sea.run(70_000);
 
