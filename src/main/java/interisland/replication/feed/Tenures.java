@@ -112,7 +112,9 @@ final class Tenures {
   void replaced(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
-    state.handedOver.remove(apex);
+    if (zone == null || !context.suffixes().isOutdated(apex)) {
+      state.handedOver.remove(apex); // a restore replaces an outdated zone with itself
+    }
     state.addedAs.remove(apex);
     if (zone == null || !isCurrent(zone)) {
       return;
