@@ -52,6 +52,8 @@ Only the options that won were built. The others were ruled out by reading. Wait
   Whatever awaits `resume` now has an awaited claim, as a zone on its way from another island does.
 - **The record broke three of its own rules at first, and none was the product's fault.** It lost sight of the first updates after a restore, because 0.4's rule gave each secondary one whole transfer there; the ceilings removed that rule.
   It demanded a leap of 100 million, where a ceiling may be nearer. And it called a ticket "pending again" whose answer had come after the backup, which a restore loses. It now excuses exactly those answers.
+- **One run of the record stalled on a move, and the product was right.** The taker refused a fresh export as not the version that was handed over. The guesses were a stale promise from a move that had been called off, and a wrong digest; a replay of both showed nothing.
+  The status records had the answer. During a change of members `zone-moved` appeared two seconds before the view that held the last two updates, and the export had read the view before. The record's operator now exports again, as the refusal says.
 - **The simulation's own rules needed the pause.** P5 and "a valid update is taken" now excuse an island from its restore until `resume` is visible, and `RESTORED_STAYS_SHUT` demands the opposite for that time.
   `Blackout` failed in one seed of 200, where a fetched alias led into an own zone. It now waits for `resume`, with the link down, which also shows that the order needs none.
   `Hiding` used to stop counting records as secret at a restore. It now repeats the order before `resume`, and counts them throughout.
