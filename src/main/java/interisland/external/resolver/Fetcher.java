@@ -213,7 +213,7 @@ final class Fetcher {
                 return look.fail(DnsClient.explain(failure));
               }
               return OverrideFilter.repeatsOverride(replica, name, finding.verdict())
-                  ? look.confirmNothing()
+                  ? look.repeatOverride()
                   : look.take(finding, failures)
                       .thenApply(
                           next ->
@@ -303,8 +303,7 @@ final class Fetcher {
       successes++;
       succeededAt = beganAt;
       streaks.remove(name);
-      failuresInARow = 0;
-      trouble = null;
+      endTrouble();
       long ttlMs = finding.failures().isEmpty() ? 1000 * finding.ttlS() : 0;
       long pauseMs = Math.max(1000L * way.minTtlS(), Math.min(ttlMs, bound() / 4));
       long tookMs = Math.max(0, replica.clock().now() - beganAt);
@@ -320,8 +319,18 @@ final class Fetcher {
       return confirmNothing();
     }
 
-    /** A reply that repeats an override may be real, so it is no sign of a failing resolver. */
-    CompletableFuture<Agenda.Next> confirmNothing() {
+    /** A reply that repeats an override confirms nothing, but shows that the resolver works. */
+    CompletableFuture<Agenda.Next> repeatOverride() {
+      endTrouble();
+      return confirmNothing();
+    }
+
+    private void endTrouble() {
+      failuresInARow = 0;
+      trouble = null;
+    }
+
+    private CompletableFuture<Agenda.Next> confirmNothing() {
       return held == null ? failNew() : store(Renewal.unchanged(name, held), retry());
     }
 

@@ -468,6 +468,20 @@ class OutsideTest {
   }
 
   @Test
+  void aReplyThatRepeatsAnOverrideEndsTheAlarmOfAFailingResolver() {
+    publish("time.earth. 5 IN A 10.0.0.9");
+    override("time.earth. 300 IN A 10.7.7.7");
+    publish("time.earth. 300 IN A 10.7.7.7");
+    dialer.script = _ -> List.of();
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(alarms()).containsExactly("resolver-failing");
+
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(200_000);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
   void otherIslandsKeepTheRealRecordsOfAnOverriddenNameAndTheyAge() {
     publish("time.earth. 5 IN A 10.0.0.9");
     override("time.earth. 300 IN A 10.7.7.7");
