@@ -537,6 +537,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restore_before_primary_remove_lowers_serial` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
+| `rolled-back-outlives-restore` | open | [notes](bugs/rolled-back-outlives-restore.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | fixed by [deeds](deeds.md) | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |

@@ -2,9 +2,11 @@ package interisland.dtn.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
+import interisland.cluster.state.StateContext;
 import interisland.zone.ZoneTables;
 import org.junit.jupiter.api.Test;
 
@@ -13,12 +15,7 @@ class StreamAlarmsTest {
   @Test
   void aRollbackThatOnlyTheStreamsShowOutlivesARestart() {
     var state = new LocalReplica("earth", new ZoneTables(), new Scheduler(), () -> 1000).state;
-    StreamAlarms alarms =
-        new StreamAlarms(
-            state,
-            () -> {
-              throw new AssertionError("nothing waits");
-            });
+    StreamAlarms alarms = alarmsOfIdleStreams(state);
     PeerStreams mars = new StreamTable(state).change("mars");
     mars.startedOverAt = state.epoch() + 1;
     alarms.check(mars, true);
@@ -30,5 +27,27 @@ class StreamAlarmsTest {
     state.found(state.epoch() + 2, 2000);
     alarms.check(mars, true);
     assertThat(state.alarms().active()).as("after a restore").isEmpty();
+  }
+
+  /** A start over takes its number from the clock, which a restore's epoch then does not pass. */
+  @Test
+  @KnownBug("rolled-back-outlives-restore")
+  void aRestoreEndsTheAlarmOfARollbackThatWasFoundWithTheClocksAhead() {
+    var state = new LocalReplica("earth", new ZoneTables(), new Scheduler(), () -> 1000).state;
+    StreamTable streams = new StreamTable(state);
+    streams.change("mars").startedOverAt = state.epoch() + 86_400_000;
+
+    state.found(state.epoch() + 2, 2000);
+    alarmsOfIdleStreams(state).check(streams.change("mars"), true);
+
+    assertThat(state.alarms().active()).as("rolled-back-outlives-restore").isEmpty();
+  }
+
+  private static StreamAlarms alarmsOfIdleStreams(StateContext state) {
+    return new StreamAlarms(
+        state,
+        () -> {
+          throw new AssertionError("nothing waits");
+        });
   }
 }
