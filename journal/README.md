@@ -141,6 +141,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |
 | [baseline](baseline.md) | the first full-size run |
+| [cost-of-the-rules](cost-of-the-rules.md) | the full worst day on 0.5, beside 0.4.0 |
 | [ten-times](ten-times.md) | what ten times the size exposed |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
 
