@@ -26,7 +26,7 @@ The wrong guess was that the unit tests were the cost. They are on two cores, wh
 | Old releases are built once, into a cache, beside the unit tests. The tests of upgrades are a class for each release | not measured apart |
 
 The first three took the same tests to 559 s, on a machine at a load of 30 to 47. The tests of the switch and of the new rules came later, and add to that.
-At fc81eb05 the run took 817 s at a load of 50 to 80.
+At fc81eb05 the run took 817 s at a load of 50 to 80. At f4a99a93 it took 642 s, in a fresh clone with no old release cached, at a load of about 40.
 
 ## What was left alone
 
