@@ -75,3 +75,8 @@ No seed, rate, count of faults or time limit of the simulation, the history chec
 | the same, but the outcome rests on the operator's word | the old copy after a restore from before a move, which `resume --all` still serves until the move is heard; a `hide` since the backup, even one that a stopped gateway's folder knew; a wrong `form --new` |
 | the code is gone | each line that names 0.3, the wait for witnesses, and both of `hiding-unheard` |
 | an impossible pair | a holder that removes a zone before it has heard of the offer. It is the owner until it signs, so that is a plain removal. |
+
+## Two allowances were taken back
+
+The record's operator no longer exports again, so a run stalls if it meets a stale export, which is now a known issue.
+One move in four draws hiding, in place of one in two. `MOVING_ZONE_IS_NOT_DENIED` is therefore off in up to a quarter of the seeds with a move, as it was on c1116320. The price is half as many moves with hiding.

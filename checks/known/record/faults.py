@@ -475,22 +475,13 @@ class Operator:
             if not self.until(lambda: self.keeps_moved_zone(old), f"no zone-moved at {old}"):
                 return
             facts["ceded"] = now()
+            text = self.order(old, f"zones/export?zone={zone}", None)
+            self.c.exported(self.members[old][0], zone, text, facts["ceded"])
             self.c.held[zone].value = 1
 
-            def export():
-                began = now()
-                text = self.order(old, f"zones/export?zone={zone}", None)
-                self.c.exported(self.members[old][0], zone, text, began)
-                return text
-
-            text = export()
-
             def add():
-                """The alarm can come before the last updates show, so an export may be refused."""
-                nonlocal text
                 path = f"zones/add?zone={zone}&stale_after_s={world.BOUND_S}"
-                if "not the version" in str(self.order(new, path, text, done=[400, 403, 409])):
-                    text = export()
+                self.order(new, path, text, done=[400, 403, 409])
                 return self.origin_at(new, zone) == new
 
             self.until(add, f"{new} never takes {zone}")

@@ -56,7 +56,7 @@ final class Move implements Story {
     www = Workload.below("www", apex);
     hasParent = zones.random.nextBoolean();
     wildcard = Workload.below("*", apex);
-    hides = zones.random.nextBoolean();
+    hides = zones.random.nextInt(4) == 0;
     watch = new MoveWatch(zones, apex, www, wildcard);
     secrets = new MovedSecrets(zones, apex, www);
     source = home;
