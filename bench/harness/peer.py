@@ -1,9 +1,11 @@
 """Knot and NSD, set up as an island would run them: three secondaries of one primary."""
 
 import os
+import random
 import shutil
 import socket
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from harness.machine import Failure, Server, await_true, pinned
@@ -79,11 +81,19 @@ PEERS = {
     "nsd": (["nsd", "-d", "-c"], NSD, NSD_SECONDARY),
 }
 
+# Below the labs' ports, and those that the kernel gives to the load's sockets at any moment.
+PORTS = range(2048, 10_240)
+
 
 def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    """A port that is free for both TCP and UDP."""
+    for port in random.SystemRandom().sample(PORTS, len(PORTS)):
+        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+            with suppress(OSError):
+                tcp.bind(("127.0.0.1", port))
+                udp.bind(("127.0.0.1", port))
+                return port
+    raise Failure(f"no port from {PORTS.start} to {PORTS.stop} is free")
 
 
 class Peers:
