@@ -45,6 +45,21 @@ A name of a resolver's zone can have a time of its own inside its records. A rea
 
 The simulation's old check allowed twice the largest error of any clock, so it could not see this bug. Its faults also last only seconds, which is less than clocks may differ. Two seeds in 25 now end with fast clocks and a cut of 20 hours.
 
+## Three holes in the first version
+
+The first version let wall clocks in at three places. Each was shown by a case of `ClockTest` that failed before its mend.
+
+| hole | measured | mend |
+|---|---|---|
+| The reader's own clock was ahead at a round trip, and was then set right. That sample stayed the best. The guard against a bound in the future does nothing once a relay has held the message for longer than the error. | With the clock once 2 or 10 hours ahead and a wait of 20 hours, the age read 17.9 and 9.9 hours. We had guessed that the error was at most the light time. | A setback moves the kept bound back with it. The low three bits of each time that we send count our setbacks, so an echo from before one is passed over. |
+| A stated time up to 10 s past the bound was believed. | An origin 4 or 9 s ahead dated a heartbeat after its link was cut. | The allowance is gone. Ages now read too high by the shortest wait of a packet. |
+| Elapsed time between two reports was mission time less the agreed offset, so a step of the wall clock moved it until the next report. | An origin 25 s or an hour ahead did the same. | Each command carries its proposer's own count of elapsed time, in 8 bytes. |
+
+Two other ways to mend the first lost on reading. Passing over every echo in the range of times that the wrong clock may have given would, after a clock that was a year ahead, pass over a year of good ones.
+Sending our elapsed time beside our mission time is exact, but costs 6 more bytes each way on links where heartbeats are most of the traffic.
+
+The simulation's invariant allowed 30 s. It now allows 1 s, for the commit by which gateways' counts differ.
+
 ## What it costs
 
 - About 16 bytes on each heartbeat and reply, and 6 on each acknowledgement, request and control message. These are counted from the layout.

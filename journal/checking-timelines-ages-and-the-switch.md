@@ -60,4 +60,4 @@ Asking for the digest would spare most of those alarms, and was not built.
 ## Not tried
 
 Kills of gateways during the switch, which `SwitchKillsIT` covers. A prelude that passes through a hub after a rollback. A replica whose own clock was ahead and is set right, beside an origin whose clock is ahead:
-by the code, `Timeliness` could then keep a bound that is too late, by at most the light time.
+by the code, `Timeliness` could then keep a bound that is too late, by at most the light time. [It was tried later](ages-without-clocks.md#three-holes-in-the-first-version), and the error was hours.

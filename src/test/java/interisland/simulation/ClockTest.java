@@ -395,9 +395,46 @@ class ClockTest {
     waitUnplannedAtARelay(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void soItIsIfTheReadersOwnClockWasAheadAtTheLastRoundTrip(int hoursAhead) {
+    World world = new World(byRelay(1, true), 1).start();
+    world.run(ALARM_MS);
+    first(world, "tharsis").clockErrorMs = hoursAhead * World.HOUR;
+    world.run(30_000);
+    first(world, "tharsis").clockErrorMs = 0;
+    waitUnplannedAtARelay(world, 24);
+  }
+
+  /** Below 30 s the origin takes its clock for right, and above that for stepped. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9, 25, 3600})
+  void aFastOriginDatesNoHeartbeatAfterItLeft(int secondsAhead) {
+    World world = new World(byRelay(1, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    first(world, "earth").clockErrorMs = (long) (secondsAhead * World.SECOND * world.speed);
+    addWww(world);
+    world.run(3000);
+    world.space.cutOff("earth", true);
+    long left = world.now();
+    world.skip(20 * World.HOUR);
+    world.space.cutOff("tharsis", false);
+
+    Machine tharsis = first(world, "tharsis");
+    assertThat(world.runUntil(() -> lookUp(tharsis).status() == Answer.Status.OK, 60_000)).isTrue();
+    world.run(2000);
+    assertThat(tharsis.gateway().fence().latest().zones().confirmedAt("earth"))
+        .isBetween(left - (long) (4000 * world.speed), left);
+  }
+
   private static void waitUnplannedAtARelay(int hoursAhead) {
     World world = new World(byRelay(1, true), 1).start();
     world.run(ALARM_MS);
+    waitUnplannedAtARelay(world, hoursAhead);
+  }
+
+  private static void waitUnplannedAtARelay(World world, int hoursAhead) {
     world.space.cutOff("tharsis", true);
     first(world, "earth").clockErrorMs = hoursAhead * World.HOUR;
     world.run(2000);

@@ -1,6 +1,5 @@
 package interisland.simulation;
 
-import interisland.base.time.AgreedTime;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.HashSet;
@@ -12,6 +11,9 @@ import java.util.Set;
  * unless its own clocks have been wrong.
  */
 final class Freshness {
+  /** Gateways count elapsed time from when each heard of it, so they differ by a commit. */
+  private static final long COUNTS_DIFFER_MS = 1000;
+
   private final Trial trial;
   private final World world;
   private final Set<Site> misled = new HashSet<>();
@@ -40,8 +42,7 @@ final class Freshness {
     for (Site origin : world.sites()) {
       if (!origin.equals(machine.site)) {
         long limit =
-            world.space.lastDeparture(origin.name())
-                + (long) (AgreedTime.TOLERANCE_MS * world.speed);
+            world.space.lastDeparture(origin.name()) + (long) (COUNTS_DIFFER_MS * world.speed);
         for (String source : List.of(origin.name(), ZoneInfo.replySource(origin.name()))) {
           long excessMs = zones.confirmedAt(source) - limit;
           trial.referee.require(

@@ -20,6 +20,7 @@ import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,10 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private volatile long epoch;
   private long position;
   private long time;
+
+  /** The elapsed time at the gateway that proposed the command being applied, when it did so. */
+  private long proposedAt;
+
   private volatile View view;
   private boolean viewWanted;
   private Runnable requireOwner = () -> {};
@@ -174,7 +179,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private byte[] encode(Command<?> command) {
     for (StateModule<?> subject : subjects) {
       if (subject.commands().isInstance(command)) {
-        return new ByteWriter().u8(subject.keyspace().code()).raw(Cbor.encode(command)).toBytes();
+        return new ByteWriter()
+            .u8(subject.keyspace().code())
+            .u64(clock().elapsed())
+            .raw(Cbor.encode(command))
+            .toBytes();
       }
     }
     throw new IllegalArgumentException("no subject takes " + command.getClass());
@@ -182,7 +191,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   @Override
   public Object apply(long entry, long missionTime, byte[] command) {
-    begin(entry, missionTime);
+    begin(entry, missionTime, ByteBuffer.wrap(command).getLong(1));
     for (StateModule<?> subject : subjects) {
       if (subject.keyspace().code() == command[0]) {
         return apply(subject, command);
@@ -192,13 +201,14 @@ public final class IslandState implements ReplicatedMachine, StateContext {
         "log entry " + entry + " has a command of unknown kind " + command[0]);
   }
 
-  void begin(long entry, long missionTime) {
+  void begin(long entry, long missionTime, long elapsed) {
+    proposedAt = elapsed;
     position = entry;
     time = missionTime;
   }
 
   private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes) {
-    C command = Cbor.decode(bytes, 1, subject.commands());
+    C command = Cbor.decode(bytes, 1 + Long.BYTES, subject.commands());
     quarantine.applying(position, command.getClass());
     return subject.apply(command);
   }
@@ -375,7 +385,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   @Override
   public long preciseElapsed() {
-    return timekeeper.elapsedAt(time());
+    return timekeeper.refine(proposedAt);
   }
 
   @Override

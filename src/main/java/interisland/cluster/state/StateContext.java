@@ -30,7 +30,10 @@ public interface StateContext {
   /** The {@linkplain MissionClock#elapsed elapsed time} of the command being applied. */
   long elapsed();
 
-  /** The same to the millisecond, for measuring waits. It may step back by {@link #toleranceMs}. */
+  /**
+   * The same to the millisecond, as of when the command was proposed, for measuring waits. No wall
+   * clock moves it. A command that was held up has an earlier one than those before it.
+   */
   long preciseElapsed();
 
   /** The mission time by which clocks that agree may differ. */

@@ -111,12 +111,15 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     return known == null ? state.time() : known.elapsed();
   }
 
-  /** The agreed elapsed time moves in steps. Between two, mission time shows how far it has got. */
-  long elapsedAt(long time) {
+  /**
+   * The agreed elapsed time moves in steps. Between two, a gateway's own count shows how far it has
+   * got.
+   */
+  long refine(long counted) {
     AgreedTime known = agreed;
     return known == null
-        ? time
-        : Math.clamp(time - known.offset(), known.elapsed(), known.elapsed() + toleranceMs);
+        ? state.time()
+        : Math.clamp(counted, known.elapsed(), known.elapsed() + toleranceMs);
   }
 
   /** As last reported. It depends on the speed of a lab's clock. */

@@ -2,7 +2,6 @@ package interisland.dtn.stream;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Ranges;
 
 /**
@@ -22,14 +21,6 @@ public record Echo(long elapsed, long sentAt, long sinceMs) {
 
   public ByteWriter write(ByteWriter out) {
     return out.varint(elapsed).varint(sentAt).varint(sinceMs);
-  }
-
-  /**
-   * The time that a message states, unless it can have been written well before. Packets always
-   * wait a little, so a stated time that is only just past the bound is the better of the two.
-   */
-  public static long believed(long stated, long writtenAfter, StateContext replica) {
-    return Math.min(stated, writtenAfter + replica.toleranceMs() / 3);
   }
 
   /** Reads a time or a duration, small enough that sums of a few do not overflow. */

@@ -460,7 +460,10 @@ final class StreamState {
         body instanceof StreamFrame.Ack
             || (body instanceof StreamFrame.Piece fragment && ASKING.contains(fragment.channel()));
     return new StreamFrame(
-        them.announcedEpoch(), them.theirEpoch, timed ? replica.time() : 0, body);
+        them.announcedEpoch(),
+        them.theirEpoch,
+        timed ? them.timeliness.stamp(replica.time()) : 0,
+        body);
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {

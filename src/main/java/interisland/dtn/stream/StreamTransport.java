@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
+import interisland.base.time.SetBack;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -306,6 +307,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     custody.reload();
     correspondents.reload();
     loaded = true;
+  }
+
+  @Override
+  public void setBack(SetBack step) {
+    for (PeerStreams them : List.copyOf(correspondents.all())) {
+      correspondents.change(them.island).timeliness.setBack(step.byMs());
+    }
   }
 
   @Override

@@ -21,6 +21,9 @@ final class Timeliness {
   /** A monotonic timer gains at most one part in so many, which is 4 s a day. */
   private static final long DRIFT = 20_000;
 
+  /** A stamp's remainder by this number says how often our clocks had been set back. */
+  private static final int GENERATIONS = 8;
+
   /** One island's mission time, and the other's elapsed time at a moment that is no earlier. */
   private record Pair(long time, long elapsed) {
     long timeAt(long later) {
@@ -33,6 +36,20 @@ final class Timeliness {
 
   /** Our time and their elapsed time that give the latest bound. */
   private @Nullable Pair best;
+
+  /** How often our clocks have been set back. */
+  private int setBacks;
+
+  /** Our time for a packet, rounded down so that its echo shows whether it has been corrected. */
+  long stamp(long now) {
+    return now - Math.floorMod(now - setBacks, GENERATIONS);
+  }
+
+  /** Our clocks were ahead, and so was every stamp that they gave. */
+  void setBack(long byMs) {
+    setBacks++;
+    best = best == null ? null : new Pair(best.time - byMs, best.elapsed);
+  }
 
   void heard(long theirTime, StateContext replica) {
     heard = new Pair(theirTime, replica.preciseElapsed());
@@ -64,13 +81,13 @@ final class Timeliness {
     if (best == null || !overtaken || (latest != null && latest.timeAt(best.elapsed) > best.time)) {
       best = latest;
     }
-    return latest == null ? 0 : Math.min(replica.time(), latest.timeAt(echo.elapsed()));
+    return latest == null ? 0 : Math.clamp(latest.timeAt(echo.elapsed()), 0, replica.time());
   }
 
   /** Our packet arrived after it was sent, and no sooner than the plan lets it. */
-  private static Stream<Pair> pairs(Echo echo, String island, Routes routes, StateContext replica) {
+  private Stream<Pair> pairs(Echo echo, String island, Routes routes, StateContext replica) {
     long sentAt = echo.sentAt();
-    if (sentAt == 0 || sentAt > replica.time() + replica.toleranceMs()) {
+    if (sentAt == 0 || sentAt != stamp(sentAt) || sentAt > replica.time() + replica.toleranceMs()) {
       return Stream.empty();
     }
     long arrival = routes.arrival(replica.island(), island, sentAt).orElse(sentAt);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.dtn.stream.Echo;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -150,7 +149,7 @@ final class Heartbeats {
     long last = replica.time() - feed.state.beatAt.ageMs(replica);
     long earliest = Math.max(0, Math.max(feed.state.datedAt, last));
     feed.state.beatAt = Moment.of(earliest, replica);
-    long stated = Echo.believed(beat.time(), earliest, replica);
+    long stated = Math.min(beat.time(), earliest);
     long time = topology.get().believed(feed.origin, stated, arrivedAt);
     context.editor().setConfirmedAt(feed.origin, time);
     feed.state.aheadMs = Math.max(0, beat.time() - time);

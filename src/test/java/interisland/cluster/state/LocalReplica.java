@@ -92,7 +92,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   /** Makes a change as one log entry, at once. */
   public void entry(Runnable change) {
-    state.begin(++position, state.clock().now());
+    state.begin(++position, state.clock().now(), state.clock().elapsed());
     change.run();
     state.applied(position, VOTERS);
   }

@@ -8,7 +8,6 @@ import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.LastShown;
 import interisland.replication.feed.Floors;
@@ -192,7 +191,7 @@ final class ReplyReader {
 
   private void take(Origin origin, Reply reply) {
     long writtenAfter = transport.writtenAfter(origin.island, reply.extras().echo());
-    long confirmedAt = believed(origin, Echo.believed(reply.time(), writtenAfter, replica));
+    long confirmedAt = believed(origin, Math.min(reply.time(), writtenAfter));
     long aheadMs = Math.max(0, reply.time() - confirmedAt);
     noteAhead(origin, aheadMs);
     reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
