@@ -435,6 +435,7 @@ paths:
                   zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}}}}
                   hidden: {type: array, items: {type: string}}
                   primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}
+                  overrides: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Serve and publish a restored island's own zones again

@@ -32,7 +32,7 @@ not published, for a suffix whose hidden zones the island cannot know. A plain `
 | Does `resume` open what the backup had closed? | Yes; no | No. That suffix was never published, and the list that `resume` prints would be the only warning. |
 | What if a closed suffix's name is also a hidden pattern? | `publish` does both; only opens; is refused, and `--suffix` only opens | Doing both leaks the very zone that was hidden in order to open the suffix. "Only opens" was built first (commit 6b135b5f), and was wrong: a client that repeats the order after a lost reply then withdraws the pattern. A moved zone is usually its own suffix, so that is the common case. |
 | One mark from `init`, or one for each gateway? | | One for each. A site's folder is copied to every machine, and only the first could use up a shared mark. A gateway that starts or is restored also deletes its own. A mark that cannot be deleted is refused, since it would be good for ever. |
-| Do overrides wait? | | No. They belong to no zone and never leave, and hosts may need them most in the blackout in which the restore happens. A lost `override remove` is thus served again until it is repeated. |
+| Do overrides wait? | No, as first built: they never leave, and hosts may need them most in the blackout in which the restore happens. But a lost `override remove` was then served again, and `resume` needs no link anyway. Answering from the zone meanwhile would unblock a blocked name. A ticket would ask an origin for a name that it cannot settle. | Yes. Their names get SERVFAIL until the first `resume`, which lists them. |
 
 Only the options that won were built. The others were ruled out by reading. Waiting for every member's folder was built and measured in 0.4, and
 [stalled a restore on two machines of three](bugs/hide_known_only_to_a_stopped_gateway.md).

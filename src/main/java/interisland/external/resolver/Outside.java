@@ -469,7 +469,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
                 ? result.refused()
                 : result.pending())
             .add(name);
-      } else if (answer.status() == Answer.Status.REFUSED) {
+      } else if (answer.status() == Answer.Status.REFUSED
+          || answer.status() == Answer.Status.AWAITS_RESUME) {
         result.refused().add(name);
       }
     }

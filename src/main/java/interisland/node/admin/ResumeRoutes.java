@@ -3,6 +3,7 @@ package interisland.node.admin;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
 import interisland.external.xfr.Source;
@@ -13,6 +14,7 @@ import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.zone.Zone;
+import interisland.zone.lookup.Overrides;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -26,13 +28,15 @@ public final class ResumeRoutes implements RouteGroup {
    *
    * @param due whether anything does. An island with no suffix waits too
    * @param primaries the zones and catalogs that would be followed again
+   * @param overrides the overriding records that would be served again
    */
   record Waiting(
       boolean due,
       List<Name> suffixes,
       List<OwnZone> zones,
       List<ZonePattern> hidden,
-      List<Primary> primaries) {}
+      List<Primary> primaries,
+      List<String> overrides) {}
 
   /** A zone that waits, and whether other islands would then get it. */
   record OwnZone(Name zone, boolean published) {}
@@ -101,6 +105,7 @@ public final class ResumeRoutes implements RouteGroup {
         suffixes.awaiting(),
         zones,
         island.feeds().status().hidden(),
-        primaries);
+        primaries,
+        Overrides.all(island.state().zones().snapshot()).stream().map(Rr::toString).toList());
   }
 }

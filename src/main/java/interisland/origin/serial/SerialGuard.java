@@ -12,6 +12,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   private Zones before;
 
   /**
-   * @param barsOwn whether an own zone must be barred
+   * @param barsOwn whether an own zone, or that of the overrides, must be barred
    * @param released hears of each barred or own zone that is shown again
    */
   public SerialGuard(
@@ -180,7 +181,10 @@ public final class SerialGuard implements StateModule<Rewind> {
     LastShown justNow = LastShown.of(old);
     LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
     boolean barred =
-        zone != null && (isOwn(zone) ? barsOwn.test(apex) : last != null && mustBar(zone, last));
+        zone != null
+            && (isOwn(zone) || Overrides.areIn(zone)
+                ? barsOwn.test(apex)
+                : last != null && mustBar(zone, last));
     boolean unbarred = zone != null && zone.info().barred() && !barred;
     if (zone != null && zone.info().barred() != barred) {
       replica.zones().bar(apex, barred);
@@ -218,7 +222,7 @@ public final class SerialGuard implements StateModule<Rewind> {
     Hold hold = null;
     if (zone != null && isHeldBack(replica.island(), zone)) {
       hold = serials.hold(zone.apex());
-    } else if (zone != null && zone.info().barred() && !isOwn(zone)) {
+    } else if (zone != null && zone.info().barred() && !isOwn(zone) && !Overrides.areIn(zone)) {
       hold = Hold.OLDER_SERIAL;
     }
     if (zone != null && hold != null) {

@@ -15,6 +15,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Overrides;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>An own zone is {@linkplain interisland.zone.ZoneInfo#barred barred} exactly while {@link
- * #bars} holds for its apex.
+ * #bars} holds for its apex. So is the zone of the overrides, which the first order to resume
+ * frees.
  */
 public final class OwnSuffixes implements StateModule<Resume> {
   /** All that is stored, but for the outdated zones. */
@@ -121,7 +123,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** Whether the own zone with this apex must miss. */
   public boolean bars(Name apex) {
-    return awaitsResume(apex) || outdated.contains(apex);
+    return apex.equals(Overrides.APEX) && ownZone(apex) == null
+        ? state.paused
+        : awaitsResume(apex) || outdated.contains(apex);
   }
 
   /** Refuses a change to an own zone that {@link #bars} holds for. */
@@ -342,7 +346,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   private void barZones() {
-    for (Zone zone : ownZones().toList()) {
+    Zone overrides = Overrides.zone(replica.zones().snapshot());
+    for (Zone zone : Stream.concat(ownZones(), Stream.ofNullable(overrides)).toList()) {
       if (zone.info().barred() != bars(zone.apex())) {
         replica.zones().bar(zone.apex(), !zone.info().barred());
       }

@@ -16,8 +16,8 @@ final class SuffixAlarms {
         "awaits-resume",
         resumeDue,
         () ->
-            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s."
-                    + " `interisland resume` lists them. Repeat any later `hide`, `primary add` and `primary remove`,"
+            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override."
+                    + " `interisland resume` lists them. Repeat any later `hide`, `primary` and `override` order,"
                     + " and then `interisland resume` the suffixes that are still this island's, or give --all")
                 .formatted(awaiting));
     show(

@@ -1,8 +1,10 @@
 package interisland.serve.http;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Rr;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.Overrides;
 import java.util.List;
 import java.util.Locale;
 import tools.jackson.databind.node.ArrayNode;
@@ -46,6 +48,9 @@ final class AnswerJson {
     Answer.Status status = answer.status();
     if (status == Answer.Status.REFUSED) {
       return refused(body, answer.last() + " is in no island's zone");
+    }
+    if (status == Answer.Status.AWAITS_RESUME) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, Overrides.WAITING);
     }
     return records(body.put("status", status.name().toLowerCase(Locale.ROOT)), answer);
   }

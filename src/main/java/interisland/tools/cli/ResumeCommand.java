@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -63,9 +64,9 @@ final class ResumeCommand extends Order {
     }
     return """
         These suffixes wait: %s
-        Hidden from other islands: %s%s%s
+        Hidden from other islands: %s%s%s%s
 
-        Repeat each `hide`, `primary add` and `primary remove` that is missing above. Then run
+        Repeat each `hide`, `primary` and `override` order that is missing above. Then run
           interisland resume --all
         or name only the suffixes that are still this island's."""
         .formatted(
@@ -75,8 +76,17 @@ final class ResumeCommand extends Order {
                 result.path("zones"),
                 "OTHER ISLANDS",
                 zone -> zone.path("published").asBoolean() ? "will get it" : "will not get it"),
-            table(
-                result.path("primaries"), "WILL FOLLOW", zone -> zone.path("primary").asString()));
+            table(result.path("primaries"), "WILL FOLLOW", zone -> zone.path("primary").asString()),
+            overrides(result.path("overrides")));
+  }
+
+  private static String overrides(JsonNode records) {
+    return records.isEmpty()
+        ? ""
+        : records
+            .valueStream()
+            .map(JsonNode::asString)
+            .collect(Collectors.joining("\n", "\n\nOVERRIDES\n", ""));
   }
 
   /** No row is left out, since the operator must check each. */

@@ -36,6 +36,8 @@ public record Answer(
     TOO_LONG,
     /** At a name from a recursive resolver, which was not asked for this type or gave no reply. */
     UNKNOWN_TYPE,
+    /** At a name that an override decides, which a restored island may have forgotten to end. */
+    AWAITS_RESUME,
     /** At a name that must be fetched from its origin. */
     MISS,
     /** At once: the name is in no island's zones. */

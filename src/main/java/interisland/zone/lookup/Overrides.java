@@ -30,6 +30,10 @@ public final class Overrides {
   public static final Name APEX = Name.of("override.invalid.");
   public static final int MAX_NAMES = 10_000;
   public static final int MAX_RECORDS = 100;
+
+  /** What a client is told of {@link Answer.Status#AWAITS_RESUME}. */
+  public static final String WAITING = "this island was restored, and its overrides await resume";
+
   private static final int TTL_S = 60;
   private static final Set<Integer> STRUCTURAL = Set.of(Type.SOA, Type.NS, Type.DS, Type.DNAME);
 

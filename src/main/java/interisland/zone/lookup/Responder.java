@@ -98,6 +98,10 @@ public final class Responder {
             "this type was not fetched for this outside name");
         return Outcome.ERROR;
       }
+      if (status == Status.AWAITS_RESUME) {
+        fail(query, Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, Overrides.WAITING);
+        return Outcome.ERROR;
+      }
       return reply(query, status);
     } finally {
       walk.release();

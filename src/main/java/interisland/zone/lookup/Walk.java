@@ -101,6 +101,8 @@ final class Walk {
       Zone zone = overridden ? overrides : zoneFor(zones, link, type);
       if (count > 1 && !acrossZones && (zone == null || !zone.equals(first.zone))) {
         ended = Status.OK;
+      } else if (overridden && requireNonNull(zone).info().barred()) {
+        ended = Status.AWAITS_RESUME;
       } else if (overridden) {
         note(requireNonNull(zone), link);
         ended = select(link, type, everySet);
@@ -117,7 +119,7 @@ final class Walk {
             && overrides != null
             && overrideParents.include(overrides, link)) {
           noteRead(overrides);
-          ended = Status.NODATA;
+          ended = overrides.info().barred() ? Status.AWAITS_RESUME : Status.NODATA;
         }
       } else if (zones.isUnlisted(link.name, 0, link.length)
           || (type == Type.DS && Delegations.missesParent(zones, link.toName()))) {

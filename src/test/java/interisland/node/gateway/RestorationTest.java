@@ -38,6 +38,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneTables;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,6 +94,27 @@ class RestorationTest {
           epoch += 1000;
           give(override(1));
           assertThat(RestoredZones.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
+        });
+  }
+
+  @Test
+  void overridesWaitForResume() {
+    openPaused(
+        restore(form(ZONE, 0, List.of(override(1), override(2))), 0, Map.of()),
+        island -> {
+          Name kept = Name.of("h1.earth.");
+          Name removed = Name.of("h2.earth.");
+          assertThat(island.partials().lookUp(kept, Type.A).status())
+              .isEqualTo(Answer.Status.AWAITS_RESUME);
+
+          epoch += 1000;
+          give(new PartialCommand.SetOverride(removed, List.of()));
+          assertThat(island.partials().lookUp(kept, Type.A).records()).isEmpty();
+
+          give(Resume.ALL);
+          assertThat(island.partials().lookUp(kept, Type.A).records()).hasSize(1);
+          assertThat(island.partials().lookUp(removed, Type.A).status())
+              .isEqualTo(Answer.Status.NXDOMAIN);
         });
   }
 
@@ -293,13 +315,21 @@ class RestorationTest {
 
   /** Runs an island of one node from a checkpoint, and resumes it. */
   private void open(Path checkpoint, Consumer<Island> check) {
+    openPaused(
+        checkpoint,
+        island -> {
+          give(Resume.ALL);
+          island.feeds().flush();
+          check.accept(island);
+        });
+  }
+
+  private void openPaused(Path checkpoint, Consumer<Island> check) {
     try (RocksDisk disk = newDisk();
         Store store = disk.openCopy(checkpoint.resolve("store"), disk.root().resolve("working"))) {
       replica = new LocalReplica("earth", store, new ZoneTables(), new Scheduler(), () -> epoch);
       Island island = Island.assemble(replica.state, Curves.REAL);
       replica.state.restore(checkpoint, 0, VOTERS);
-      give(Resume.ALL);
-      island.feeds().flush();
       check.accept(island);
     }
   }
