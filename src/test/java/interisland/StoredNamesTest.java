@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import interisland.base.health.AlarmKind;
 import interisland.cluster.state.Command;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -29,7 +30,9 @@ import org.junit.jupiter.api.Test;
 class StoredNamesTest {
   private static final Path PINNED = Path.of("src/test/resources/stored-names.txt");
 
-  private final Set<Class<?>> seen = new HashSet<>();
+  /** Alarms are never stored, and the manual pins their names. */
+  private final Set<Class<?>> seen = new HashSet<>(Set.of(AlarmKind.class));
+
   private final Set<String> names = new TreeSet<>();
 
   @Test

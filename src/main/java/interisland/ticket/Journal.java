@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.time.Gathering;
@@ -50,7 +51,7 @@ public final class Journal {
   /** For an issuer that is heard but does not fold, and for a caller that waits for a fold. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(5000);
 
-  private static final String ALARM = "ticket-journal";
+  private static final AlarmKind ALARM = AlarmKind.TICKET_JOURNAL;
 
   /**
    * What the journal borrows from its node.

@@ -13,11 +13,15 @@ public final class Alarms {
   /**
    * One condition.
    *
-   * @param kind a fixed word, such as {@code forked-history}
+   * @param kind the word of an {@link AlarmKind}
    * @param subject the zone, island or node that it concerns
    * @param cause what is wrong and what to do
    */
-  public record Alarm(String kind, String subject, String cause) {}
+  public record Alarm(String kind, String subject, String cause) {
+    public Alarm(AlarmKind kind, String subject, String cause) {
+      this(kind.toString(), subject, kind.withRemedy(cause));
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(Alarms.class);
 
@@ -31,7 +35,7 @@ public final class Alarms {
   private final Map<Alarm, Integer> fading = new ConcurrentHashMap<>();
 
   /** Raises an alarm for an event, which nothing undoes. It clears after ten quiet minutes. */
-  public void report(String kind, String subject, String cause) {
+  public void report(AlarmKind kind, String subject, String cause) {
     fading.put(new Alarm(kind, subject, ""), FADE_S);
     raise(kind, subject, cause);
   }
@@ -45,14 +49,21 @@ public final class Alarms {
     }
   }
 
-  public void raise(String kind, String subject, String why) {
-    String cause = Remedies.addedTo(kind, why);
-    if (active.put(kind + " " + subject, new Alarm(kind, subject, cause)) == null) {
-      LOG.warn("{} {}: {}", kind, subject, cause);
+  public void raise(AlarmKind kind, String subject, String cause) {
+    raise(new Alarm(kind, subject, cause));
+  }
+
+  void raise(Alarm alarm) {
+    if (active.put(alarm.kind + " " + alarm.subject, alarm) == null) {
+      LOG.warn("{} {}: {}", alarm.kind, alarm.subject, alarm.cause);
     }
   }
 
-  public void clear(String kind, String subject) {
+  public void clear(AlarmKind kind, String subject) {
+    clear(kind.toString(), subject);
+  }
+
+  void clear(String kind, String subject) {
     if (active.remove(kind + " " + subject) != null) {
       LOG.info("{} {}: cleared", kind, subject);
     }

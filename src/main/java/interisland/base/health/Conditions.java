@@ -27,7 +27,7 @@ public final class Conditions {
       int times = Math.min(looks, seen.getOrDefault(key, 0) + 1);
       next.put(key, times);
       if (times == looks) {
-        alarms.raise(alarm.kind(), alarm.subject(), alarm.cause());
+        alarms.raise(alarm);
       }
     }
     seen.keySet().stream()

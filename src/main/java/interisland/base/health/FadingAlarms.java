@@ -6,11 +6,11 @@ import java.util.TreeMap;
 /** Alarms of one kind that clear once their cause has not come up for a while. One loop owns it. */
 public final class FadingAlarms {
   private final Alarms alarms;
-  private final String kind;
+  private final AlarmKind kind;
   private final long quietMs;
   private final Map<String, Long> raisedAt = new TreeMap<>();
 
-  public FadingAlarms(Alarms alarms, String kind, long quietMs) {
+  public FadingAlarms(Alarms alarms, AlarmKind kind, long quietMs) {
     this.alarms = alarms;
     this.kind = kind;
     this.quietMs = quietMs;

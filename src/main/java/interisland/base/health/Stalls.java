@@ -28,10 +28,10 @@ public final class Stalls {
   }
 
   private final Alarms alarms;
-  private final String kind;
+  private final AlarmKind kind;
   private final Map<String, Watch> watches = new HashMap<>();
 
-  public Stalls(Alarms alarms, String kind) {
+  public Stalls(Alarms alarms, AlarmKind kind) {
     this.alarms = alarms;
     this.kind = kind;
   }

@@ -1,41 +1,45 @@
 package interisland.cluster.log;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import org.jspecify.annotations.Nullable;
 
 /** The alarms that a node raises about itself. */
 public enum NodeAlarm {
-  DISK_FAILED("disk-failed", "it takes no part in the log until its disk works and has room: %s"),
-  DISK_NEARLY_FULL("disk-nearly-full", "it has %s MiB free, and refuses updates and new tickets"),
+  DISK_FAILED(
+      AlarmKind.DISK_FAILED, "it takes no part in the log until its disk works and has room: %s"),
+  DISK_NEARLY_FULL(
+      AlarmKind.DISK_NEARLY_FULL, "it has %s MiB free, and refuses updates and new tickets"),
   UNTRUSTED_FOLDER(
-      "untrusted-folder",
+      AlarmKind.UNTRUSTED_FOLDER,
       "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, stop it and run `interisland vouch CONFIG` if the folder was only moved, or `interisland salvage CONFIG` if it is damaged"),
   DAMAGED_JOURNAL(
-      "untrusted-folder",
+      AlarmKind.UNTRUSTED_FOLDER,
       "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),
   ASTRAY(
-      "astray",
+      AlarmKind.ASTRAY,
       "its state %s; it answers nothing until the others have refilled it. This is a bug or bad memory: keep its log and the folder set-aside/ of its data, and report it"),
   REAPPLIED(
-      "astray",
+      AlarmKind.ASTRAY,
       "its store at log entry %s was not what its checkpoint and its log give, and has been made again from them. This is a bug or bad memory: keep its log, and report it"),
   MEMBERS_DIFFER(
-      "members-differ",
+      AlarmKind.MEMBERS_DIFFER,
       "the members' states differ in %s, and no majority agrees. Nothing is answered from those parts meanwhile. Start any member that is down. If it lasts, find out which gateway is right. If that is a majority, empty the data folder of the others; otherwise run `interisland salvage` there"),
-  CHECKPOINT_FAILED("checkpoint-failed", "a checkpoint could not be written: %s"),
+  CHECKPOINT_FAILED(AlarmKind.CHECKPOINT_FAILED, "a checkpoint could not be written: %s"),
   ENTRY_FAILED(
-      "entry-failed",
+      AlarmKind.ENTRY_FAILED,
       "it cannot get past log entry %s. If this lasts, and all gateways say so, stop each and run: interisland skip CONFIG POSITION"),
   ENTRY_SKIPPED(
-      "entry-skipped",
+      AlarmKind.ENTRY_SKIPPED,
       "the island gave up log entry %s, which changed nothing. This is a bug: keep the node's log, and report it"),
-  NOT_A_MEMBER("not-a-member", "its island has no member of this name at %s; add it, or stop it"),
-  PEER_PROTOCOL("peer-protocol", "a peer's message cannot be read: %s");
+  NOT_A_MEMBER(
+      AlarmKind.NOT_A_MEMBER, "its island has no member of this name at %s; add it, or stop it"),
+  PEER_PROTOCOL(AlarmKind.PEER_PROTOCOL, "a peer's message cannot be read: %s");
 
-  private final String kind;
+  private final AlarmKind kind;
   private final String cause;
 
-  NodeAlarm(String kind, String cause) {
+  NodeAlarm(AlarmKind kind, String cause) {
     this.kind = kind;
     this.cause = cause;
   }

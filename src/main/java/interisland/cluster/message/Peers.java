@@ -2,6 +2,7 @@ package interisland.cluster.message;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.AlarmKind;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
@@ -30,7 +31,7 @@ public final class Peers {
   private static final int MAX_PEERS = 64;
   private static final long REACHABLE_MS = 1600;
   private static final long FORGET_MS = 30_000;
-  private static final String FOREIGN = "foreign-cluster";
+  private static final AlarmKind FOREIGN = AlarmKind.FOREIGN_CLUSTER;
 
   private static final class Peer {
     Incarnation incarnation = Incarnation.NONE;

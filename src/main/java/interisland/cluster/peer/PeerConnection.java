@@ -1,5 +1,6 @@
 package interisland.cluster.peer;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -38,7 +39,7 @@ final class PeerConnection {
   /** Time enough for a handshake between two busy machines that have just started. */
   private static final long YOUNG_NANOS = 2_500_000_000L;
 
-  private static final String ALARM = "peer-credentials";
+  private static final AlarmKind ALARM = AlarmKind.PEER_CREDENTIALS;
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
 
   /** A dead peer is tried ten times a second, and a new thread costs more than the attempt. */

@@ -2,6 +2,7 @@ package interisland.cluster.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.AgreedTime;
 import interisland.base.time.IslandClock;
@@ -35,7 +36,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /** An operator's word that the clocks of the majority are right. */
   public record Accept() implements ClockCommand {}
 
-  private static final String ALARM = "wrong-clock";
+  private static final AlarmKind ALARM = AlarmKind.WRONG_CLOCK;
   private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
   private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
   private static final byte[] TOLERANCE = Keyspace.CLOCK.key(4).toBytes();

@@ -1,5 +1,6 @@
 package interisland.cluster.state;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.zone.Zone;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * replaced. The state loop owns it.
  */
 public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
-  private static final String ALARM = "zone-unsound";
+  private static final AlarmKind ALARM = AlarmKind.ZONE_UNSOUND;
   private static final long LEAST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
 

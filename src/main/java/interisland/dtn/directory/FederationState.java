@@ -3,6 +3,7 @@ package interisland.dtn.directory;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class FederationState {
   private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
   private static final byte[] ONLY_TO_ADD = {1};
-  private static final String REJECTED = "directory-rejected";
+  private static final AlarmKind REJECTED = AlarmKind.DIRECTORY_REJECTED;
 
   /**
    * All that is stored but the log.

@@ -6,6 +6,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.MissionClock;
 import interisland.dtn.link.CustodyQueue;
@@ -45,7 +46,7 @@ final class Gossip {
   /** Two hours at least, as a notice may be waiting for its way round a dead relay. */
   private static final int REPEATS_BEFORE_ALARM = 8;
 
-  private static final String UNANSWERED = "directory-unanswered";
+  private static final AlarmKind UNANSWERED = AlarmKind.DIRECTORY_UNANSWERED;
 
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
@@ -213,7 +214,7 @@ final class Gossip {
       receive(peer, Notice.read(plain));
     } catch (MalformedException e) {
       federationState.alarms.report(
-          "bad-letter", from, "a notice was discarded: " + e.getMessage());
+          AlarmKind.BAD_LETTER, from, "a notice was discarded: " + e.getMessage());
     }
     if (!awaitsKeys(peer)
         && (peer.confirmed >= federationState.log.end() || !neighbours().contains(from))) {

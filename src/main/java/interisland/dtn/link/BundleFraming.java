@@ -2,6 +2,7 @@ package interisland.dtn.link;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.FadingAlarms;
 import interisland.dtn.bundle.Bundle;
@@ -34,7 +35,7 @@ final class BundleFraming {
   /** Outlasts a conjunction in an agent's store, and still takes only four bytes. */
   private static final long LIFETIME_MS = Duration.ofDays(45).toMillis();
 
-  private static final String ALARM = "bad-bundles";
+  private static final AlarmKind ALARM = AlarmKind.BAD_BUNDLES;
   private static final long ALARM_MS = 600_000;
 
   private final FadingAlarms alarms;

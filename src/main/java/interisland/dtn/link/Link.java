@@ -1,6 +1,7 @@
 package interisland.dtn.link;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
@@ -57,7 +58,7 @@ public final class Link {
   /** Bounds what a new leader sends again. */
   private static final long PROGRESS_MS = 500;
 
-  private static final String LOSSY = "link-lossy";
+  private static final AlarmKind LOSSY = AlarmKind.LINK_LOSSY;
 
   private static final long BUSY_POLL_MS = 10;
   private static final long POLL_MS = 100;

@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.FadingAlarms;
 import interisland.base.time.MissionClock;
@@ -12,8 +13,8 @@ import java.util.function.BiConsumer;
  * changed, at a relay or a gateway alike. The custody's loop owns it.
  */
 public final class Transit {
-  private static final String UNDELIVERABLE = "undeliverable";
-  private static final String FULL = "custody-full";
+  private static final AlarmKind UNDELIVERABLE = AlarmKind.UNDELIVERABLE;
+  private static final AlarmKind FULL = AlarmKind.CUSTODY_FULL;
 
   /** Several times the longest pause of a source that keeps sending a packet again. */
   public static final long QUIET_MS = 6 * 3_600_000;
@@ -141,7 +142,7 @@ public final class Transit {
   public void clearAlarms() {
     settledAt = clock.elapsed() + SPREADING_MS;
     alarms.active().stream()
-        .filter(alarm -> alarm.kind().equals(UNDELIVERABLE))
+        .filter(alarm -> alarm.kind().equals(UNDELIVERABLE.toString()))
         .forEach(alarm -> alarms.clear(UNDELIVERABLE, alarm.subject()));
   }
 }

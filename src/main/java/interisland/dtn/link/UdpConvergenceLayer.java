@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.time.Loop;
 import java.io.IOException;
@@ -122,7 +123,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     try {
       channel.send(ByteBuffer.wrap(datagram), address);
       if (failing.remove(party)) {
-        alarms.clear("cannot-send", party);
+        alarms.clear(AlarmKind.CANNOT_SEND, party);
       }
     } catch (IOException | UnsupportedAddressTypeException e) {
       fail(party, "sending to " + address + " fails: " + e);
@@ -152,7 +153,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   private void fail(String party, String cause) {
     if (channel.isOpen() && failing.add(party)) {
-      alarms.raise("cannot-send", party, cause);
+      alarms.raise(AlarmKind.CANNOT_SEND, party, cause);
     }
   }
 

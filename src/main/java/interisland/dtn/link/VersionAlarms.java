@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +13,7 @@ import java.util.Set;
  * link, so the alarm lasts until the neighbour is understood, or leaves. The link loop owns it.
  */
 final class VersionAlarms {
-  private static final String KIND = "link-version";
+  private static final AlarmKind KIND = AlarmKind.LINK_VERSION;
 
   /** A bundle agent may deliver a neighbour's old bundles among its new ones. */
   private static final long STRAGGLING_MS = 600_000;

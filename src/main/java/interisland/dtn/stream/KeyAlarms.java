@@ -1,5 +1,6 @@
 package interisland.dtn.stream;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.FadingAlarms;
 import interisland.dtn.link.Transit;
@@ -13,7 +14,7 @@ import java.util.Map;
  * owns it.
  */
 final class KeyAlarms {
-  private static final String KIND = "unknown-key";
+  private static final AlarmKind KIND = AlarmKind.UNKNOWN_KEY;
   private static final long PATIENCE_MS = Duration.ofDays(1).toMillis();
 
   /** A packet this long after the last one begins a new spell. */

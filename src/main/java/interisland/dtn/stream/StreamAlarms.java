@@ -1,5 +1,6 @@
 package interisland.dtn.stream;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Stalls;
 import interisland.cluster.state.StateContext;
 import java.util.function.Supplier;
@@ -14,15 +15,15 @@ final class StreamAlarms {
   StreamAlarms(StateContext replica, Supplier<AckForecast> outlook) {
     this.replica = replica;
     this.outlook = outlook;
-    outgoing = new Stalls(replica.alarms(), "unacknowledged");
-    incoming = new Stalls(replica.alarms(), "stream-gap");
+    outgoing = new Stalls(replica.alarms(), AlarmKind.UNACKNOWLEDGED);
+    incoming = new Stalls(replica.alarms(), AlarmKind.STREAM_GAP);
   }
 
   static void raiseRolledBack(StateContext replica, String island) {
     replica
         .alarms()
         .raise(
-            "rolled-back",
+            AlarmKind.ROLLED_BACK,
             island,
             "it remembers messages that this island has forgotten, so all our disks went back in"
                 + " time. Serials and tickets may repeat: back up and restore, for a new epoch");

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.FadingAlarms;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Custody;
@@ -94,7 +95,7 @@ final class StreamState {
     this.offer = offer;
     sharedPayloads = new SharedPayloads(replica.store(), this::keep);
     keyAlarms = new KeyAlarms(replica.alarms());
-    badMessages = new FadingAlarms(replica.alarms(), "bad-letter", Transit.QUIET_MS);
+    badMessages = new FadingAlarms(replica.alarms(), AlarmKind.BAD_LETTER, Transit.QUIET_MS);
   }
 
   void clearOldAlarms() {
@@ -195,7 +196,7 @@ final class StreamState {
       replica
           .alarms()
           .raise(
-              "unknown-party",
+              AlarmKind.UNKNOWN_PARTY,
               "post",
               "node " + packet.source() + " writes, but is not in the federation");
       return;
@@ -314,7 +315,7 @@ final class StreamState {
         replica
             .alarms()
             .raise(
-                "old-epoch",
+                AlarmKind.OLD_EPOCH,
                 them.island,
                 "it has met a later epoch of this island, " + streamFrame.theirEpoch());
       }
@@ -475,10 +476,11 @@ final class StreamState {
     if (!known.knows(them.island)) {
       replica
           .alarms()
-          .raise("no-key", them.island, "messages wait for it, but no key is listed for it");
+          .raise(
+              AlarmKind.NO_KEY, them.island, "messages wait for it, but no key is listed for it");
       return;
     }
-    replica.alarms().clear("no-key", them.island);
+    replica.alarms().clear(AlarmKind.NO_KEY, them.island);
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
     if (body instanceof StreamFrame.Piece fragment) {
       int keyIds = known.keyring().keyIds(them.island);

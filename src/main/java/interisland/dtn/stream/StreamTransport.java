@@ -3,6 +3,7 @@ package interisland.dtn.stream;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
 import interisland.base.time.SetBack;
@@ -460,7 +461,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       known = new Topology(federation.get(), routes.get(), keyring.get());
       topology = known;
       transit.clearAlarms();
-      replica.alarms().clear("unknown-party", "post");
+      replica.alarms().clear(AlarmKind.UNKNOWN_PARTY, "post");
       if (running != null) {
         running.link.use(known);
       }

@@ -1,6 +1,7 @@
 package interisland.external.resolver;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.time.SetBack;
@@ -47,8 +48,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   private static final long FIRST_LOOK_MS = 3000;
   private static final long POLL_MS = 20;
   private static final int TRIM_AT_ONCE = 500;
-  private static final String FAILING_ALARM = "resolver-failing";
-  private static final String FULL_ALARM = "resolver-full";
+  private static final AlarmKind FAILING_ALARM = AlarmKind.RESOLVER_FAILING;
+  private static final AlarmKind FULL_ALARM = AlarmKind.RESOLVER_FULL;
 
   /**
    * How a way out stands.
@@ -491,7 +492,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     show(FAILING_ALARM, apex, troubles.get(apex));
   }
 
-  private void show(String alarm, Name apex, @Nullable String cause) {
+  private void show(AlarmKind alarm, Name apex, @Nullable String cause) {
     if (cause == null) {
       replica.alarms().clear(alarm, apex.toString());
     } else {

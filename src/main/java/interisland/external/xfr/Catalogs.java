@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.AlarmKind;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The state loop writes; any thread may read.
  */
 final class Catalogs {
-  private static final String IGNORED_ALARM = "catalog-member-ignored";
+  private static final AlarmKind IGNORED_ALARM = AlarmKind.CATALOG_MEMBER_IGNORED;
 
   record Catalog(Rr soa, long confirmedAt, String ignored) {}
 

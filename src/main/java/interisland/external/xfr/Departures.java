@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.AlarmKind;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.external.xfr.UpstreamCommand.Hold;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * make it any smaller a share. The state loop owns it.
  */
 final class Departures {
-  private static final String ALARM = "catalog-removal-held";
+  private static final AlarmKind ALARM = AlarmKind.CATALOG_REMOVAL_HELD;
   private static final long HOUR_MS = 3_600_000;
   private static final long HOURS_COUNTED = 24;
 

@@ -1,5 +1,7 @@
 package interisland.external.xfr;
 
+import interisland.base.health.AlarmKind;
+
 /** Why a zone could not be brought up to date. */
 public record RefreshFailure(Kind kind, String cause) {
   static final String DIFFERENT =
@@ -12,13 +14,13 @@ public record RefreshFailure(Kind kind, String cause) {
 
   /** Each has an alarm. */
   public enum Kind {
-    UNREACHABLE("primary-unreachable"),
-    BEHIND("primary-behind"),
-    FAILED("transfer-failed");
+    UNREACHABLE(AlarmKind.PRIMARY_UNREACHABLE),
+    BEHIND(AlarmKind.PRIMARY_BEHIND),
+    FAILED(AlarmKind.TRANSFER_FAILED);
 
-    final String alarm;
+    final AlarmKind alarm;
 
-    Kind(String alarm) {
+    Kind(AlarmKind alarm) {
       this.alarm = alarm;
     }
   }

@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -24,7 +25,7 @@ final class Troubles {
     }
   }
 
-  private record Group(String alarm, String primary) {}
+  private record Group(AlarmKind alarm, String primary) {}
 
   private final Alarms alarms;
   private final MirroredTable<Name, Row> rows;

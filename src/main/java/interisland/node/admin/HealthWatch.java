@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
@@ -96,7 +97,7 @@ public final class HealthWatch {
     for (ClusterStatus.Peer peer : down) {
       found.add(
           new Alarm(
-              "gateway-down",
+              AlarmKind.GATEWAY_DOWN,
               peer.member().name(),
               "it is not heard at %s. Start it, or mend its network. If its machine is gone for good, run `interisland member replace`"
                   .formatted(peer.member().address())));
@@ -105,20 +106,20 @@ public final class HealthWatch {
     if (!down.isEmpty() && 2 * down.size() >= voters) {
       found.add(
           new Alarm(
-              "no-majority",
+              AlarmKind.NO_MAJORITY,
               island,
               "%s hears only %d of the %d gateways, itself included, so it refuses every lookup and update. Bring the others back. If most are lost for good, see `interisland salvage` in docs/guide/runbooks.md"
                   .formatted(node, voters - down.size(), voters)));
     } else if (now - ledMs > CATCH_UP_MS) {
       found.add(
           new Alarm(
-              "no-leader",
+              AlarmKind.NO_LEADER,
               node,
               "it knows of no leader, so updates and new tickets fail. See to any other alarm, and check that TCP passes both ways between the gateways' peer ports"));
     } else if (now - answeredMs > CATCH_UP_MS) {
       found.add(
           new Alarm(
-              "not-answering",
+              AlarmKind.NOT_ANSWERING,
               node,
               "it hears its island, but cannot prove that it is current. That passes once it has caught up. If it stays, check that UDP passes between the peer ports, and that all have one island_secret"));
     }

@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
 import interisland.dtn.link.NeighbourStatus;
 import interisland.federation.plan.Plan;
@@ -25,7 +26,7 @@ public final class LinkHealth {
         .map(
             link ->
                 new Alarm(
-                    "link-silent",
+                    AlarmKind.LINK_SILENT,
                     link.neighbour(),
                     "%s has not answered during planned contacts%s. Check that it runs and has room on its disk, that the link carries UDP both ways, and each side's [neighbours] and plan. Nothing is lost meanwhile"
                         .formatted(link.neighbour(), lastHeard(link.heardAt()))))
@@ -40,7 +41,7 @@ public final class LinkHealth {
 
   public static Alarm planEnded(String self, List<String> parties) {
     return new Alarm(
-        "plan-ended",
+        AlarmKind.PLAN_ENDED,
         self,
         "the contact plan has no way left to and from %s%s, so changes and tickets wait. Publish a longer plan at an authority, with `interisland plan replace FILE`. Where it cannot arrive, add --local, or edit a relay's federation file"
             .formatted(

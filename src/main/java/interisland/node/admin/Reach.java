@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
 import interisland.dtn.stream.TransportStatus;
 import interisland.federation.Federation;
@@ -87,7 +88,7 @@ final class Reach {
 
   private static Alarm silent(String island, long heardAt, Route route) {
     return new Alarm(
-        "island-silent",
+        AlarmKind.ISLAND_SILENT,
         island,
         "nothing has come from %s, though planned contacts have passed%s. Its zones are served, and age. Check that it runs, and each link on the way: %s"
             .formatted(

@@ -1,6 +1,7 @@
 package interisland.node.config;
 
 import interisland.base.codec.Sha256;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
@@ -24,7 +25,7 @@ public final class ConfigWatch {
   public static final Duration PAUSE = Duration.ofSeconds(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(ConfigWatch.class);
-  private static final String ALARM = "bad-config";
+  private static final AlarmKind ALARM = AlarmKind.BAD_CONFIG;
 
   /** A fault may lie in a file that the last good config does not name, so it is tried again. */
   private static final int RETRY_POLLS = 3;
@@ -90,7 +91,7 @@ public final class ConfigWatch {
   /** The alarm for an edit that has no effect. */
   public static Alarm ignored(String subject, String remedy) {
     return new Alarm(
-        "config-ignored", subject, "an edit is ignored: " + remedy + ", or undo the edit");
+        AlarmKind.CONFIG_IGNORED, subject, "an edit is ignored: " + remedy + ", or undo the edit");
   }
 
   /** The values that a node reads only when it starts. */

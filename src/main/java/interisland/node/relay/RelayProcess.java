@@ -1,5 +1,6 @@
 package interisland.node.relay;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
@@ -110,9 +111,10 @@ public final class RelayProcess {
   private void checkDisk(Disk disk) {
     diskNearlyFull = disk.freeBytes() < MIN_FREE_BYTES;
     if (diskNearlyFull) {
-      alarms.raise("disk-full", config.node(), "no more packets are taken until there is room");
+      alarms.raise(
+          AlarmKind.DISK_FULL, config.node(), "no more packets are taken until there is room");
     } else {
-      alarms.clear("disk-full", config.node());
+      alarms.clear(AlarmKind.DISK_FULL, config.node());
     }
   }
 

@@ -1,5 +1,6 @@
 package interisland.origin.serial;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.cluster.state.IslandState;
@@ -20,7 +21,7 @@ public final class CeilingWatch {
   /** Two years before a ceiling is half the range of serials ahead, which no restore can pass. */
   private static final long MOST_ROOM = 1_500_000_000;
 
-  private static final String ALARM = "serial-ceiling";
+  private static final AlarmKind ALARM = AlarmKind.SERIAL_CEILING;
   private static final long LOOK_MS = 1000;
   private static final int RECORDS_A_LOOK = 512;
 

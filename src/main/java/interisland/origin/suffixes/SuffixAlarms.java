@@ -1,5 +1,6 @@
 package interisland.origin.suffixes;
 
+import interisland.base.health.AlarmKind;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.List;
@@ -13,7 +14,7 @@ final class SuffixAlarms {
       StateContext replica, boolean resumeDue, List<Name> awaiting, List<Name> closed) {
     show(
         replica,
-        "awaits-resume",
+        AlarmKind.AWAITS_RESUME,
         resumeDue,
         () ->
             ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override."
@@ -22,7 +23,7 @@ final class SuffixAlarms {
                 .formatted(awaiting));
     show(
         replica,
-        "suffix-closed",
+        AlarmKind.SUFFIX_CLOSED,
         !closed.isEmpty(),
         () ->
             ("the names under %s miss at other islands, as this island cannot know what was hidden there."
@@ -31,7 +32,7 @@ final class SuffixAlarms {
   }
 
   private static void show(
-      StateContext replica, String alarm, boolean due, Supplier<String> cause) {
+      StateContext replica, AlarmKind alarm, boolean due, Supplier<String> cause) {
     if (due) {
       replica.alarms().raise(alarm, replica.island(), cause.get());
     } else {

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.health.Stalls;
@@ -34,7 +35,7 @@ final class Inspector {
   /** A planned round trip that takes longer than this crosses a blackout. */
   private static final long BLACKOUT_MS = 3_600_000;
 
-  private record Key(String kind, String subject) {}
+  private record Key(AlarmKind kind, String subject) {}
 
   /** A backlog that was first too large at one time, and may grow to this size until another. */
   private record Excuse(long since, long until, long bytes) {}
@@ -50,7 +51,7 @@ final class Inspector {
   Inspector(Context context, Serving serving) {
     this.context = context;
     this.serving = serving;
-    stalls = new Stalls(context.replica().alarms(), "feed-stalled");
+    stalls = new Stalls(context.replica().alarms(), AlarmKind.FEED_STALLED);
   }
 
   FeedStatus status(Registry registry) {
@@ -194,7 +195,7 @@ final class Inspector {
     Map<Key, String> now = new LinkedHashMap<>();
     if (!measure) {
       now.putAll(raised);
-      now.keySet().removeIf(key -> !key.kind().equals("history-held"));
+      now.keySet().removeIf(key -> !key.kind().equals(AlarmKind.HISTORY_HELD));
     }
     for (Feed feed : registry.feeds.values()) {
       Feed.State state = feed.state;
@@ -204,7 +205,7 @@ final class Inspector {
               + "`; with --dry-run it only says what would be lost";
       if (state.offeredEpoch > Math.max(feed.epoch(), state.adoptedEpoch)) {
         now.put(
-            new Key("new-epoch", feed.origin),
+            new Key(AlarmKind.NEW_EPOCH, feed.origin),
             feed.origin
                 + " was restored or rebuilt, and its zones may lack changes that are held here."
                 + " They are served as they were and grow stale. To take its new history, "
@@ -212,7 +213,7 @@ final class Inspector {
       }
       if (feed.isForked()) {
         now.put(
-            new Key("forked-history", feed.origin),
+            new Key(AlarmKind.FORKED_HISTORY, feed.origin),
             state.forked.size()
                 + state.forkedPartials.size()
                 + " zone(s), among them "
@@ -229,7 +230,7 @@ final class Inspector {
                 + adopt);
       } else if (state.rejection != null) {
         now.put(
-            new Key("feed-rejected", feed.origin),
+            new Key(AlarmKind.FEED_REJECTED, feed.origin),
             state.rejection
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
@@ -241,7 +242,7 @@ final class Inspector {
           && feed.listed()
           && holdsNames(feed, measure)) {
         now.put(
-            new Key("withheld", feed.origin),
+            new Key(AlarmKind.WITHHELD, feed.origin),
             "this island was restored, and the zones of "
                 + feed.origin
                 + " miss until it confirms them. To serve what is held meanwhile, marked stale, run"
@@ -270,7 +271,7 @@ final class Inspector {
       return true;
     }
     if (!measure && feed.catalog.size() > MAX_ZONES_MEASURED) {
-      return raised.containsKey(new Key("withheld", feed.origin));
+      return raised.containsKey(new Key(AlarmKind.WITHHELD, feed.origin));
     }
     return feed.behind().anyMatch(this::isReadForAName);
   }
@@ -293,7 +294,7 @@ final class Inspector {
         .replica()
         .alarms()
         .raise(
-            "rolled-back",
+            AlarmKind.ROLLED_BACK,
             island,
             "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
   }
@@ -302,7 +303,7 @@ final class Inspector {
     List<Long> stopped = feed.stopped();
     if (!stopped.isEmpty()) {
       alarms.put(
-          new Key("zone-stopped", feed.origin),
+          new Key(AlarmKind.ZONE_STOPPED, feed.origin),
           ("%d zone(s), among them %s, cannot take their next transaction, because %s. They are served as they are and grow stale."
                   + " They are tried again unasked, at least once a day. To try at once, run `interisland refill --retry %2$s`. To skip serials instead, run `interisland refill %2$s`")
               .formatted(
@@ -371,7 +372,7 @@ final class Inspector {
       excuses.remove(key);
     } else if (!isPlanned(key, status)) {
       alarms.put(
-          new Key("history-held", subscriber.island),
+          new Key(AlarmKind.HISTORY_HELD, subscriber.island),
           Math.ceilDiv(status.backlogBytes(), 1 << 20)
               + " MiB of the history of "
               + feed.origin

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.base.health.AlarmKind;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Party;
@@ -11,7 +12,7 @@ import java.util.SortedSet;
 record MoveAlarms(Context context, Registry registry) {
   /** Hears of an alarm that is due. */
   interface Sink {
-    void raise(String kind, String subject, String cause);
+    void raise(AlarmKind kind, String subject, String cause);
   }
 
   void check(Sink alarms) {
@@ -19,7 +20,7 @@ record MoveAlarms(Context context, Registry registry) {
     var awaited = registry.tenures.awaited();
     if (!awaited.isEmpty()) {
       alarms.raise(
-          "zone-awaited",
+          AlarmKind.ZONE_AWAITED,
           context.island(),
           ("%d zone(s), among them %s, have come here with their suffix, and their names miss."
                   + " `zone add` the last island's export of each, or use `primary add` or `resolver add`."
@@ -57,7 +58,7 @@ record MoveAlarms(Context context, Registry registry) {
               .formatted(holder, apex);
     }
     alarms.raise(
-        "zone-moved",
+        AlarmKind.ZONE_MOVED,
         holder,
         "%d own zone(s), among them %s, are from before their suffix moved, and are only kept for export. %s"
             .formatted(outdated.size(), apex, step));
@@ -75,7 +76,7 @@ record MoveAlarms(Context context, Registry registry) {
           topology.isIsland(deed.holder()) ? null : topology.wishes().holder(deed.suffix());
       if (heir != null) {
         alarms.raise(
-            "suffix-vacant",
+            AlarmKind.SUFFIX_VACANT,
             heir,
             ("%s is held by an island that was removed, so its names miss. To give it to %s, run"
                     + " `interisland party add` with that island's entry")

@@ -8,10 +8,10 @@ class AlarmsTest {
   @Test
   void anEventClearsTenMinutesAfterItsLastReportAndAConditionStays() {
     Alarms alarms = new Alarms();
-    alarms.raise("disk-full", "a", "no room");
+    alarms.raise(AlarmKind.DISK_FULL, "a", "no room");
     for (int second = 0; second < 1199; second++) {
       if (second == 0 || second == 599) {
-        alarms.report("peer-protocol", "a", "unreadable");
+        alarms.report(AlarmKind.PEER_PROTOCOL, "a", "unreadable");
       }
       assertThat(alarms.active()).hasSize(2);
       alarms.secondPassed();

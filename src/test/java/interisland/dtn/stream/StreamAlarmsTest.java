@@ -3,6 +3,7 @@ package interisland.dtn.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
@@ -23,7 +24,7 @@ class StreamAlarmsTest {
         .extracting(Alarms.Alarm::kind)
         .containsExactly("rolled-back");
 
-    state.alarms().clear("rolled-back", "mars");
+    state.alarms().clear(AlarmKind.ROLLED_BACK, "mars");
     state.found(state.epoch() + 2, 2000);
     alarms.check(mars, true);
     assertThat(state.alarms().active()).as("after a restore").isEmpty();

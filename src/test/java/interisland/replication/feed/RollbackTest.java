@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.health.AlarmKind;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -475,7 +476,7 @@ class RollbackTest {
     Island back = sea.rollBack("earth");
     sea.run(130_000);
     for (boolean restored : List.of(false, true)) {
-      back.replica.state.alarms().clear("rolled-back", "luna");
+      back.replica.state.alarms().clear(AlarmKind.ROLLED_BACK, "luna");
       if (restored) {
         back.restore();
       }

@@ -1,5 +1,6 @@
 package interisland.replication.partial.ask;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Stalls;
 import interisland.base.store.Page;
 import interisland.cluster.state.Command;
@@ -30,7 +31,7 @@ public final class Asking {
    */
   private static final long QUIET_NANOS = 250_000_000;
 
-  private static final String REPAIRING = "replica-repairing";
+  private static final AlarmKind REPAIRING = AlarmKind.REPLICA_REPAIRING;
 
   private final StateContext replica;
 
@@ -71,7 +72,7 @@ public final class Asking {
         new ReplyReader(
             replica, transport, lists, holdings, expiry, drafts, recovery, leftovers, listener);
     again = new AskingAgain(replica, transport, lists);
-    stalls = new Stalls(replica.alarms(), "misses-unanswered");
+    stalls = new Stalls(replica.alarms(), AlarmKind.MISSES_UNANSWERED);
     transport.listen(Transport.Channel.REPLY, new Replies());
   }
 

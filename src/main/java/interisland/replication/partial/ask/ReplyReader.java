@@ -3,6 +3,7 @@ package interisland.replication.partial.ask;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Page;
 import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
@@ -284,7 +285,7 @@ final class ReplyReader {
       replica
           .alarms()
           .report(
-              "foreign-zone",
+              AlarmKind.FOREIGN_ZONE,
               origin.island,
               "it replied for zone " + section.apex() + ", which is not under its suffixes here");
     }
