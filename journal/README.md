@@ -614,6 +614,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `disputed-zone-above-raises-no-alarm` | open | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
 | `rollback_before_the_switch` | fixed | [notes](checking-timelines-ages-and-the-switch.md#the-forgotten-zone) |
 | `removal_hides_changes_lost_before_the_switch` | fixed | [notes](checking-timelines-ages-and-the-switch.md#the-forgotten-update) |
+| `orders_in_the_pause_raise_a_fork` | fixed, but for a removal by 0.4 | [notes](checking-timelines-ages-and-the-switch.md#the-false-fork) |
 | `removal_after_deep_rollback_stays_served` | fixed by [timelines](timelines.md) | [notes](bugs/removal_after_deep_rollback_stays_served.md) |
 | `first_miss_in_a_move_floods_heartbeats` | fixed | [notes](bugs/first_miss_in_a_move_floods_heartbeats.md) |
 | `preloaded_names_cannot_be_dropped` | fixed | [notes](bugs/preloaded-names-cannot-be-dropped.md) |

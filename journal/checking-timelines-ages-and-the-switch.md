@@ -5,7 +5,7 @@ It found two losses, both where a rollback meets the switch. Both are fixed.
 
 ## The promises
 
-- An island tells a zone that its origin removed from one that it forgot, and keeps the second. It raises no fork without a rollback, except as the last fix below says.
+- An island tells a zone that its origin removed from one that it forgot, and keeps the second. It raises no fork without a rollback, except in the one case under "The false fork".
 - No other island's wall clock makes a zone look fresh by more than 10 s.
 - The switch loses nothing that was acknowledged or shown, skips no serial and answers every open ticket.
 - A link between a switched party and another pauses under two alarms, which end by themselves.
@@ -48,8 +48,28 @@ A change from before the switch has no stamp, so every timeline covered it. If t
 The origin keeps the last sequence and digest of each zone that it removed, so a replica could ask for those. But they prove nothing to a replica that lags, and a hidden zone has none.
 So the rule is the cautious one. A session's first list may have a prelude and no run in common with the island's timeline. An unstamped whole replica that this list lacks is set aside.
 
-That has a cost. A zone that is removed, hidden or moved during the pause raises `forked-history` with no rollback, and its names miss until `adopt`. So does one whose removal is an origin's first change after the switch, if a session opens just then.
-Asking for the digest would spare most of those alarms, and was not built.
+That had a cost. A zone that was removed, hidden or moved during the pause raised `forked-history` with no rollback, and its names missed until `adopt`.
+
+## The false fork
+
+That cost broke the promise that the switch raises no fork, so the replica now asks. It sets the zone aside with no alarm, and sends the origin its sequence and digest (`Doubts`).
+A known version is dropped like any other, one round trip late. An unknown one stays under the alarm. `checks/mended/orders_in_the_pause_raise_a_fork.py` shows it.
+
+| what the origin answers from | verdict |
+|---|---|
+| the last digest of a removed zone | It clears only a replica that was level, and under load the pause leaves every replica behind. |
+| the zone's live history | A removal deletes it, and a hidden zone releases it, both before the question can come. |
+| a digest of every kept version, written once by the converter (`VersionsStep`) | Chosen. One lookup serves for removing, hiding and moving. It costs 8 bytes a kept transaction, and one pass over the history in each conversion. |
+
+One case remains: 0.4 itself removes the zone, and so deletes its history before the converter runs. Take a replica at sequence 1, which added the name `a`.
+
+| history | the origin | what it keeps |
+|---|---|---|
+| no rollback | adds `a`; replaces it by `b`; removes the zone | sequence 2, and the digest of a zone with `b` |
+| rollback | adds `a`; goes back; adds `c`; replaces it by `b`; removes the zone | the same |
+
+The replica is the same too, so two switched gateways cannot tell these apart, and the copy is kept. Before the conversion the origin's unacknowledged messages could sometimes differ.
+Reading those would need every old layout, and would say nothing to an island behind a hub.
 
 ## Read, with no fault found
 

@@ -213,6 +213,12 @@ record Branches(Context context, Replicas replicas, Serving serving) {
         && (changed.isStart() ? feed.state.startInDoubt : !feed.timeline.covers(changed));
   }
 
+  /** Whether nothing speaks against such a replica but that its last change has no stamp. */
+  static boolean onlyLacksStamp(Feed feed, Listing leaving) {
+    return !feed.state.forked.contains(leaving.id())
+        && feed.lineage(leaving.apex()).changed().isStart();
+  }
+
   static boolean isForgotten(Feed feed, Name apex) {
     return feed.timeline.judge(feed.lineage(apex).changed()) == Timeline.Verdict.FORGOTTEN;
   }

@@ -185,6 +185,15 @@ final class Feed {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean startInDoubt;
 
+    /**
+     * The zones that are set aside until {@link Doubts} has an answer, with their last listings.
+     */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Name, Listing> doubted = new TreeMap<>();
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    ForgottenZones.@Nullable Question doubtsAsked;
+
     Unproven unproven = new Unproven();
 
     /** The forked zones that the origin has hidden or removed. They are kept, and not shown. */
@@ -374,7 +383,14 @@ final class Feed {
   }
 
   boolean isForked() {
-    return !state.forked.isEmpty() || !state.forkedPartials.isEmpty();
+    return forks().findAny().isPresent();
+  }
+
+  /** The replicas that wait for an adoption. A doubted one only waits for its origin. */
+  Stream<Name> forks() {
+    return Stream.concat(
+        state.forked.stream().map(id -> catalog.require(id).apex()),
+        state.forkedPartials.stream().filter(apex -> !state.doubted.containsKey(apex)));
   }
 
   /**

@@ -536,6 +536,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     for (Feed feed : registry().takeChanged()) {
 
       new ForgottenZones(context, registry(), replicas).ask(feed);
+      new Doubts(context, registry(), replicas).ask(feed);
       new Remnants(context, replicas).review(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {

@@ -6,6 +6,7 @@ import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /**
@@ -20,7 +21,16 @@ record ForgottenZones(Context context, Registry registry, Replicas replicas) {
    * What an origin was last asked, and in which hour of its heartbeats. The streams of an island
    * that went back can lose a question or its answer, so each is repeated.
    */
-  record Question(long session, int run, long hour, List<Name> apexes) {}
+  record Question(long session, int run, long hour, List<Name> apexes) {
+    static Question about(Feed feed, List<Name> apexes) {
+      long hour = feed.state.beat.time() / REPEAT_MS;
+      return new Question(feed.state.session, feed.timeline.last().run(), hour, apexes);
+    }
+
+    Question narrowedTo(Set<Name> open) {
+      return new Question(session, run, hour, apexes.stream().filter(open::contains).toList());
+    }
+  }
 
   void ask(Feed feed) {
     Feed.State state = feed.state;
@@ -31,11 +41,7 @@ record ForgottenZones(Context context, Registry registry, Replicas replicas) {
         state.forkedPartials.stream()
             .filter(apex -> feed.keepsUnlisted(apex) && !state.withdrawn.contains(apex))
             .toList();
-    Question question =
-        shown.isEmpty()
-            ? null
-            : new Question(
-                state.session, feed.timeline.last().run(), state.beat.time() / REPEAT_MS, shown);
+    Question question = shown.isEmpty() ? null : Question.about(feed, shown);
     if (question != null && !question.equals(state.forgottenAsked)) {
       shown.stream()
           .map(ZonePattern::new)

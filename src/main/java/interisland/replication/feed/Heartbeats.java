@@ -192,8 +192,11 @@ final class Heartbeats {
         sorted.forgotten.add(old);
       }
       if (keepsForks && isOnlyCopy(feed, old, sorted.forgotten.contains(old))) {
-        // It may be the only copy of its changes, so only an adoption lets it go.
+        // It may be the only copy of its changes, so it is set aside.
         feed.state.forkedPartials.add(old.apex());
+        if (!sorted.forgotten.contains(old) && Branches.onlyLacksStamp(feed, old)) {
+          feed.state.doubted.put(old.apex(), old);
+        }
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
       }
       replicas.letGo(feed, old);

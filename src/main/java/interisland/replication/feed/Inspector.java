@@ -213,12 +213,9 @@ final class Inspector {
       if (feed.isForked()) {
         now.put(
             new Key("forked-history", feed.origin),
-            state.forked.size()
-                + state.forkedPartials.size()
+            feed.forks().count()
                 + " zone(s), among them "
-                + (state.forked.isEmpty()
-                    ? state.forkedPartials.first()
-                    : feed.catalog.require(state.forked.first()).apex())
+                + feed.forks().findFirst().orElseThrow()
                 + ", have another history at "
                 + state.upstream
                 + " than here. They are served as they were and grow stale"
@@ -322,6 +319,7 @@ final class Inspector {
             && (!feed.listed()
                 || !feed.state.refills.isEmpty()
                 || !feed.state.withdrawn.isEmpty()
+                || !feed.state.doubted.isEmpty()
                 || origin(feed, topology).zonesBehind() > feed.stopped().size());
     if (waits) {
       stalls.waiting(

@@ -260,6 +260,7 @@ final class Replicas {
       context.ledger().remove(listing.apex());
     }
     feed.state.forkedPartials.remove(listing.apex());
+    feed.state.doubted.remove(listing.apex());
     feed.state.withdrawn.remove(listing.apex());
     long epoch = listing.shape().epoch();
     long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
@@ -307,6 +308,7 @@ final class Replicas {
 
   void remove(Feed feed, Name apex) {
     boolean forked = feed.state.forkedPartials.remove(apex);
+    feed.state.doubted.remove(apex);
     if (feed.state.withdrawn.remove(apex) && !isEntitled(feed, apex)) {
       claims.get().reassignSoon(); // another origin may be waiting for its place
     }

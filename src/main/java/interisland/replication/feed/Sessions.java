@@ -179,6 +179,8 @@ final class Sessions implements Transport.Reader {
       }
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
+      case Control.Doubted question -> doubts().answer(from, question);
+      case Control.Judged answer -> doubts().hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
@@ -246,6 +248,10 @@ final class Sessions implements Transport.Reader {
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();
     }
+  }
+
+  private Doubts doubts() {
+    return new Doubts(context, registry.get(), replicas);
   }
 
   private ForgottenZones forgotten() {

@@ -35,6 +35,8 @@ public record Control(String origin, long session, Body body) {
   private static final int STEER = 18;
   private static final int COMPARE = 30;
   private static final int DIVERGED = 31;
+  private static final int DOUBTED = 32;
+  private static final int JUDGED = 33;
 
   /** What is said. */
   public sealed interface Body {}
@@ -101,6 +103,27 @@ public record Control(String origin, long session, Body body) {
 
   /** From the origin, in no session: it hides these of them. */
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
+
+  /** To an origin, in no session: asks whether it knew these versions, which have no stamps. */
+  public record Doubted(List<Version> versions) implements Body {}
+
+  /** From the origin, in no session: the answer. */
+  public record Judged(List<Version> known, List<Version> unknown) implements Body {}
+
+  /**
+   * One version of a whole zone, which may have no number any more.
+   *
+   * @param check the start of its digest
+   */
+  public record Version(Name apex, long sequence, long check) {
+    public static Version of(Name apex, Head head) {
+      return new Version(apex, head.sequence(), checkOf(head.digest()));
+    }
+
+    public static long checkOf(byte[] digest) {
+      return ByteBuffer.wrap(digest).getLong();
+    }
+  }
 
   /**
    * To an origin that has begun this epoch, in no session: the serials that are held from before.
@@ -213,6 +236,11 @@ public record Control(String origin, long session, Body body) {
       }
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
+      case Doubted doubted -> writeVersions(table.u8(DOUBTED), doubted.versions());
+      case Judged judged -> {
+        writeVersions(table.u8(JUDGED), judged.known());
+        writeVersions(table, judged.unknown());
+      }
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -264,6 +292,8 @@ public record Control(String origin, long session, Body body) {
       }
       case FORGOTTEN -> new Forgotten(patterns(in));
       case WITHDRAWN -> new Withdrawn(patterns(in));
+      case DOUBTED -> new Doubted(versions(in));
+      case JUDGED -> new Judged(versions(in), versions(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> new Other();
@@ -290,6 +320,16 @@ public record Control(String origin, long session, Body body) {
         in,
         MAX_POSITIONS,
         () -> new Position(ids.read(in), number(in), in.u32(), Mode.of(in.u8())));
+  }
+
+  private static void writeVersions(ByteWriter out, List<Version> versions) {
+    out.varint(versions.size());
+    versions.forEach(each -> out.sized(each.apex.wire()).varint(each.sequence).u64(each.check));
+  }
+
+  private static List<Version> versions(ByteReader in) {
+    return Packing.list(
+        in, MAX_POSITIONS, () -> new Version(Name.fromWire(in.sized()), number(in), in.u64()));
   }
 
   private static List<ZonePattern> patterns(ByteReader in) {

@@ -27,7 +27,8 @@ public enum FeedTable {
   RUNS(40),
   TIMELINE_TIPS(41),
   LINEAGES(42),
-  PRELUDES(50);
+  PRELUDES(50),
+  UNSTAMPED_VERSIONS(51);
 
   private final int code;
 

@@ -1,0 +1,104 @@
+package interisland.replication.feed;
+
+import interisland.dns.Name;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Listing;
+import interisland.zone.Zone;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether an origin knew the version of a whole replica that has left its list. The
+ * timeline says so for a version with a stamp. One from before the switch from 0.4 has none, so its
+ * replica is <em>doubted</em>: it is set aside with no alarm while the origin is asked. It runs
+ * only while a command is applied.
+ */
+record Doubts(Context context, Registry registry, Replicas replicas) {
+  void ask(Feed feed) {
+    Feed.State state = feed.state;
+    if (state.doubted.isEmpty() || state.intake != null) {
+      state.doubtsAsked = null;
+      return;
+    }
+    // A zone that has moved here has taken its replica's place.
+    List.copyOf(state.doubted.keySet()).stream()
+        .filter(apex -> held(feed, apex) == null)
+        .forEach(apex -> replicas.remove(feed, apex));
+    var question = ForgottenZones.Question.about(feed, List.copyOf(state.doubted.keySet()));
+    if (!question.equals(state.doubtsAsked)) {
+      question.apexes().stream()
+          .map(apex -> Objects.requireNonNull(held(feed, apex)))
+          .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
+          .map(some -> new Control(feed.origin, 0, new Control.Doubted(some)))
+          .forEach(message -> context.send(feed.origin, message));
+    }
+    state.doubtsAsked = question;
+  }
+
+  void answer(String island, Control.Doubted question) {
+    context.spendOnZones(question.versions().size());
+    Map<Boolean, List<Control.Version>> known =
+        question.versions().stream()
+            .collect(Collectors.partitioningBy(new UnstampedVersions(context.store())::has));
+    Control.Body answer =
+        new Control.Judged(
+            known.getOrDefault(true, List.of()), known.getOrDefault(false, List.of()));
+    context.send(island, new Control(context.island(), 0, answer));
+  }
+
+  /** A replica that the origin does not know stays aside, now as a fork. */
+  void hear(String origin, Control.Judged answer) {
+    Feed feed = registry.find(origin);
+    if (feed == null || feed.state.intake != null) {
+      return; // the question is repeated once the long list has been taken
+    }
+    context.spendOnZones(answer.known().size());
+    answer.unknown().forEach(version -> endDoubt(feed, version));
+    for (Control.Version version : answer.known()) {
+      Listing gone = endDoubt(feed, version);
+      if (gone != null) {
+        release(feed, gone);
+      }
+    }
+    // The rest have been asked about, in other messages.
+    feed.state.doubtsAsked =
+        feed.state.doubtsAsked == null
+            ? null
+            : feed.state.doubtsAsked.narrowedTo(feed.state.doubted.keySet());
+  }
+
+  /** Gives the zone's last listing, if it was doubted in this version. */
+  private @Nullable Listing endDoubt(Feed feed, Control.Version version) {
+    return version.equals(held(feed, version.apex()))
+        ? feed.state.doubted.remove(version.apex())
+        : null;
+  }
+
+  /** Treats the replica as any other that has left the list. */
+  private void release(Feed feed, Listing gone) {
+    Name apex = gone.apex();
+    feed.state.forkedPartials.remove(apex);
+    Listing successor = feed.catalog.get(apex);
+    if (successor == null || !feed.wants(apex)) {
+      replicas.remove(feed, apex);
+    }
+    if (successor == null) {
+      new Remnants(context, replicas).leave(feed, gone, false);
+    } else {
+      replicas.place(feed, successor);
+      feed.endSession(); // its opening declined the successor
+    }
+  }
+
+  private Control.@Nullable Version held(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    return zone != null && zone.whole() && zone.info().origin().equals(feed.origin)
+        ? Control.Version.of(apex, zone.head())
+        : null;
+  }
+}
