@@ -8,7 +8,8 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from pathlib import Path
 
 import world
 from clients import now
@@ -56,6 +57,8 @@ class Operator:
         self.busy = {island: threading.Lock() for island in world.WHOLE}
         self.group = {node: 5001 + n for n, node in enumerate(clients.nodes)}
         self.backlog, self.cpus = 0, {}
+        self.unswitched = [*world.WHOLE, "orbiter"] if "switch" in options.faults else []
+        self.rng.shuffle(self.unswitched)
         zones = {
             "hide": "secret.earth.",
             "remove": "gone.earth.",
@@ -375,6 +378,8 @@ class Operator:
                 self.rest(0, rng.choice([1, 10]))
                 facts["to"] = now()
                 order("earth", "publish?patterns=secret.earth.", done=[404, 409])
+        elif what == "remove" and "earth" in self.unswitched:
+            return  # 0.4 deletes the history that rules out a rollback; see docs/reference/limits.md
         elif what in ("remove", "load"):
             zone = "gone.earth."
             with self.span(what, zone=zone):
@@ -551,6 +556,37 @@ class Operator:
                 self.order(other, f"adopt?island={island}", done=[409])
             self.rest(5, 15)
 
+    def switch_all(self):
+        """Switches the parties in turn, so that each link is paused for a while."""
+        for party in list(self.unswitched):
+            self.rest(8, 14)
+            with self.busy.get(party, nullcontext()), self.span("switch", island=party) as facts:
+                self.switch(party, facts)
+            self.unswitched.remove(party)
+
+    def switch(self, party, facts):
+        """An island with a gateway to spare loses one meanwhile, so the order may need repeating."""
+        members = self.members.get(party, [])
+
+        def kill_one():
+            facts["killed"], facts["killed_at"] = self.rng.choice(members), now()
+            self.kill(facts["killed"])
+            self.start(facts["killed"])
+
+        def upgrade():
+            return not self.command("upgrade", "--dir", self.lab, "--island", party, check=False)
+
+        killer = threading.Timer(self.rng.uniform(1, 8), kill_one)
+        if len(members) > 2:
+            killer.start()
+        self.until(upgrade, f"{party} never switches")
+        if len(members) > 2:
+            killer.join()
+        for node in members:
+            self.await_health(node)
+        marks = [self.lab / node / "data/format-5" for node in members or [party]]
+        self.until(lambda: all(map(Path.exists, marks)), f"a node of {party} stays at 0.4")
+
     def subscribe_again(self):
         """An island refuses to subscribe to its own zone, so its configs may have to drop it."""
         for island, zones in world.WHOLE.items():
@@ -591,6 +627,7 @@ class Operator:
         restoring = chosen(ORDERS[-2:])
         slow = chosen(["hide", "move", "calloff", "remove", "load"]) + restoring
         return [
+            self.switch_all,
             repeat(chosen(NODE_FAULTS), *self.options.rest, strike),
             repeat(chosen(LINK_FAULTS), 8, 25, self.link_fault),
             repeat(slow, 0, 3, self.give),

@@ -36,6 +36,7 @@ NODE_FAULTS = (
     "turns",
     "member",
     "restore",
+    "switch",
 )
 
 
@@ -93,6 +94,7 @@ class Judge:
             self.keeping,
             self.health,
             self.times,
+            self.switches,
         ):
             step()
 
@@ -760,6 +762,28 @@ class Judge:
                                 "an own zone was shown before resume",
                                 f"{island} {zone} {serial} at {self.t(got)} by {witness}",
                             )
+
+    def switches(self):
+        for span in self.during(("switch",), 0, NEVER):
+            island, began, ended = span["island"], span["began"], span["at"]
+            if island not in world.WHOLE:
+                continue
+            if ended > self.begin["end"]:
+                self.fail("-", "the harness failed", f"the load ended before {island} had switched")
+            self.counts[f"SWITCH tickets open at {island}"] = sum(
+                at == island and known["shown"] < ended and known["answered"] > began
+                for (at, _), known in self.tickets.items()
+                if known["pending"] > began
+            )
+            answers = sorted(
+                got
+                for _, got, _, _, _, _, rcode, *_ in REPLY.iter_unpack(self.replies[island])
+                if rcode in (0, 3) and began < got < ended
+            )
+            gap = max(b - a for a, b in zip([began, *answers], [*answers, ended]))
+            self.counts[f"SWITCH ms with no answer at {island}"] = gap // 1000
+            if self.timed and gap > 5 * S:
+                self.fail("SWITCH", "no answer for over 5 s", f"{island} {self.t(began)}")
 
     def waits_again(self, island, known):
         """A restore takes back the answers since its backup, and no others."""

@@ -30,6 +30,7 @@ PLANS = {
     "overload": "--faults=kill --strike=mars --overload=150000 --seconds=60",
     "orders": "--faults=subscribe,refill,drop,preload,hide,move,calloff,remove,override,load,backup",
     "restore": "--faults=restore,restore-earth,kill",
+    "switch": "--faults=switch,kill,hide,remove,preload --rest=3,10 --seconds=150",
     "all": "--faults=kill,pause,cut,oneway,pair,killall,empty,old,member,link,relay,subscribe,refill,drop,preload,hide,move,calloff,remove,override,load,backup",
     "timed": "--faults=kill,pause,cut,oneway --strike=mars --earth=1 --own-cores=1 --workers=1 --rest=6,9",
 }
@@ -191,8 +192,9 @@ def record(folder, options):
     share = 3 * options.own_cores
     if share:
         os.sched_setaffinity(0, cores[share + 1 :])
+    program = ["last-0.4"] if "switch" in options.faults else []
     subprocess.run(
-        [PRODUCT, "lab", "up", folder / "scenario.toml", "--dir", lab],
+        [PRODUCT, *program, "lab", "up", folder / "scenario.toml", "--dir", lab],
         check=True,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
@@ -332,6 +334,8 @@ if __name__ == "__main__":
     options = arguments()
     if "RECORD_FOLDER" not in os.environ:
         subprocess.run([PRODUCT, "--help"], stdout=subprocess.DEVNULL, check=True)
+        if "switch" in options.faults:
+            subprocess.run([PRODUCT, "last-0.4", "--help"], stdout=subprocess.DEVNULL, check=True)
         with tempfile.TemporaryDirectory() as folder:
             command = [
                 "unshare",
