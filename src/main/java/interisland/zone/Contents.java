@@ -37,6 +37,9 @@ final class Contents {
     size = summary.size();
     cutLengths = summary.cutLengths();
     wildcardLengths = summary.wildcardLengths();
+    if (whole) {
+      writer.holdsWholeZone();
+    }
   }
 
   static Contents empty(Name apex, boolean whole, ShardImage.Room room) {

@@ -41,6 +41,12 @@ final class LargeEntry {
   /** Where some of the records start, in order. */
   private final int[] marks;
 
+  /** The types of the first set that is not signatures, and of the last set. */
+  private final int firstType;
+
+  private final int lastType;
+  private final boolean signed;
+
   LargeEntry(long address, int size) {
     this.address = address;
     this.size = size;
@@ -49,54 +55,90 @@ final class LargeEntry {
     start.parse();
     recordsFrom = start.recordsFrom();
     IntStream.Builder found = IntStream.builder();
+    int first = 0;
+    int last = 0;
     for (int at = recordsFrom, due = 0; at < size; at = next(at)) {
+      last = type(at);
+      first = first == 0 && last != Type.RRSIG ? last : first;
       if (at >= due) {
         found.add(at);
         due = at + BYTES_A_MARK;
       }
     }
     marks = found.build().toArray();
+    firstType = first;
+    lastType = last;
+    int signatures = seek(recordsFrom, rank(Type.RRSIG, 0));
+    signed = signatures < size && type(signatures) == Type.RRSIG;
   }
 
-  /** Each set that is left in the node is whole, or else too large for the reply. */
+  /**
+   * Each set that is left in the node is whole, or else too large for the reply. The signatures of
+   * one type count as a set, unless all are asked for.
+   */
   void excerpt(int type, int replyBytes, Node into) {
-    int[] types = Arrays.copyOf(STEERING, STEERING.length + 1);
-    types[STEERING.length] = type;
-    Arrays.sort(types);
     into.clear();
-    int at = type == Type.ANY ? end(recordsFrom, Type.ANY, replyBytes) : recordsFrom;
+    int at = type == Type.ANY ? end(recordsFrom, Long.MAX_VALUE, replyBytes) : recordsFrom;
     copy(0, at, into);
-    for (int each : types) {
-      int from = seek(at, each);
-      at = each == Type.ANY ? from : end(from, each, replyBytes);
+    for (long wanted : wanted(type == Type.ANY ? firstType : type)) {
+      int from = seek(at, wanted);
+      at = end(from, wanted == rank(Type.RRSIG, 0) ? rank(Type.RRSIG, 0xffff) : wanted, replyBytes);
       copy(from, at, into);
     }
     into.parse();
   }
 
-  /** The first record from a place on whose type is not lower. */
-  private int seek(int from, int type) {
+  /** The ranks of the sets to copy, in order. The last set shows that a name is no mere hash. */
+  private long[] wanted(int type) {
+    int types = STEERING.length + 1;
+    long[] ranks = new long[signed ? 2 * types + 2 : types];
+    for (int i = 0; i < types; i++) {
+      int each = i < STEERING.length ? STEERING[i] : type;
+      ranks[i] = rank(each, 0);
+      if (signed) {
+        ranks[types + i] = rank(Type.RRSIG, each);
+      }
+    }
+    if (signed) {
+      ranks[2 * types] = rank(firstType, 0);
+      ranks[2 * types + 1] = rank(lastType, 0);
+    }
+    Arrays.sort(ranks);
+    return ranks;
+  }
+
+  /** The order of sets: by type, and signatures by the type that they cover. */
+  private static long rank(int type, int covered) {
+    return (long) type << Short.SIZE | covered;
+  }
+
+  private long rank(int at) {
+    boolean covers = type(at) == Type.RRSIG && dataLength(at) >= Short.BYTES;
+    return rank(type(at), covers ? ALL.get(U16, address + at + Records.HEADER_BYTES) : 0);
+  }
+
+  /** The first record from a place on whose rank is not lower. */
+  private int seek(int from, long rank) {
     int at = from;
     for (int low = 0, high = marks.length; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (type(marks[middle]) < type) {
+      if (rank(marks[middle]) < rank) {
         at = Math.max(at, marks[middle]);
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    while (at < size && type(at) < type) {
+    while (at < size && rank(at) < rank) {
       at = next(at);
     }
     return at;
   }
 
-  /** Where a set ends, or has surely overflowed a reply. */
-  private int end(int from, int type, int replyBytes) {
+  /** Where the records up to a rank end, or have surely overflowed a reply. */
+  private int end(int from, long lastRank, int replyBytes) {
     int at = from;
-    for (int room = replyBytes;
-        room >= 0 && at < size && (type == Type.ANY || type(at) == type); ) {
+    for (int room = replyBytes; room >= 0 && at < size && rank(at) <= lastRank; ) {
       // A reply may compress up to two names in the data of the oldest types.
       int saved = type(at) <= Type.MX ? 2 * Name.MAX_BYTES : 0;
       room -= MIN_REPLY_BYTES_A_RECORD + Math.max(0, dataLength(at) - saved);

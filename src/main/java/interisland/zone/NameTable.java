@@ -9,12 +9,19 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a zone's entries. Any thread may read it. Every access to a shard ends with a
  * reachability fence, since the memory goes when the layout does.
+ *
+ * @param signing only in a frozen version of a signed, whole zone
  */
-record NameTable(Name apex, ShardMap layout, long version) {
+record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing signing) {
+  NameTable(Name apex, ShardMap layout, long version) {
+    this(apex, layout, version, null);
+  }
+
   /** Copies the entry of a name within the zone, if it has one. */
   boolean read(byte[] name, int from, int to, long hash, Node into) {
     try {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * One name's entry, copied out of a table or on its way into one. One thread uses it, again and
@@ -75,6 +76,24 @@ public final class Node {
   /** Where the records' owner starts within the name that was sought. */
   public int ownerOffset() {
     return ownerOffset;
+  }
+
+  /** Whether it is a wildcard's own entry, which may have been found for another name. */
+  public boolean isWildcard() {
+    return size > 0 && keyLength() > 0 && bytes[1] == 1 && bytes[2] == '*';
+  }
+
+  /** Whether it is below the apex, and has an NSEC3 set, signatures and nothing else. */
+  boolean isOnlyHash() {
+    boolean hashed = false;
+    for (int at = recordsFrom; at < size; at = Records.next(bytes, at)) {
+      if (Records.type(bytes, at) == Type.NSEC3) {
+        hashed = true;
+      } else if (Records.type(bytes, at) != Type.RRSIG) {
+        return false;
+      }
+    }
+    return hashed && keyLength() > 0 && !has(PARENT);
   }
 
   /** Becomes an entry of a whole zone: a deleted one, if it has no children and no records. */

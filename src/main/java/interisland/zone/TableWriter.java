@@ -18,6 +18,12 @@ final class TableWriter {
   private boolean layoutShared;
   private Room room;
   private long churn;
+  private boolean whole;
+
+  /** It hears of each entry as it is written, but of the apex only when a version is frozen. */
+  private @Nullable Signing signing;
+
+  private boolean apexUnread = true;
 
   /** Keeps the compiler from dropping the reads that fetch memory. */
   @SuppressWarnings("UnusedVariable")
@@ -39,7 +45,14 @@ final class TableWriter {
   static TableWriter copyOf(NameTable table) {
     List<Shard> shards =
         table.images().map(image -> image.toShard(Room.SERVING, 0, Place.ANYWHERE)).toList();
-    return new TableWriter(table.apex(), shards, Room.BUSY);
+    TableWriter copy = new TableWriter(table.apex(), shards, Room.BUSY);
+    copy.signing = table.signing();
+    return copy;
+  }
+
+  /** Notes that the entries are a whole zone's, so that each signed version gets its index. */
+  void holdsWholeZone() {
+    whole = true;
   }
 
   /** Includes what is not yet frozen, so it is for the owning thread alone. */
@@ -53,7 +66,11 @@ final class TableWriter {
 
   NameTable freeze() {
     if (frozen == null) {
-      frozen = next;
+      if (whole && apexUnread) {
+        signing = Signing.of(next, signing);
+        apexUnread = false;
+      }
+      frozen = new NameTable(next.apex(), next.layout(), next.version(), signing);
       next = new NameTable(next.apex(), next.layout(), next.version() + 1);
       layoutShared = true;
     }
@@ -70,6 +87,10 @@ final class TableWriter {
   /** Writes an entry to the slot that {@link NameTable#seek} has just noted in its node. */
   void write(long hash, Node entry) {
     frozen = null;
+    apexUnread |= entry.keyLength() == 0;
+    if (signing != null) {
+      signing = signing.changed(held(hash, entry), entry);
+    }
     for (int slot = entry.slot; ; ) {
       ShardMap layout = next.layout();
       Shard shard = layout.shard(hash);
@@ -94,6 +115,7 @@ final class TableWriter {
       version.layout().shards().forEach(shard -> shard.revert(version.version()));
       next = new NameTable(version.apex(), version.layout(), version.version() + 1);
       frozen = version;
+      signing = version.signing();
       layoutShared = true;
     }
   }
@@ -139,10 +161,15 @@ final class TableWriter {
   private int makeRoom(Shard full, long hash, Node entry) {
     churn += full.capacity();
     renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
+    return held(hash, entry).slot;
+  }
+
+  /** What the table has in an entry's place, as {@link NameTable#seek} gives it. */
+  private Node held(long hash, Node entry) {
     byte[] name = entry.name(next.apex()).wire();
     Node found = new Node();
     next.seek(name, 0, name.length, hash, found);
-    return found.slot;
+    return found;
   }
 
   private void unclog(Shard shard) {

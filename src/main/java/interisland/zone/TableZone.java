@@ -19,6 +19,7 @@ final class TableZone implements Zone {
   private final ZoneInfo info;
   private final Head head;
   private final @Nullable Rr soa;
+  private final @Nullable Signing signing;
 
   /** A builder's contents, which the first editor to install them may go on changing. */
   private @Nullable Contents unclaimed;
@@ -33,6 +34,7 @@ final class TableZone implements Zone {
     this.info = info;
     this.head = head;
     this.soa = soa;
+    this.signing = table.signing();
   }
 
   synchronized void offer(Contents contents) {
@@ -96,7 +98,7 @@ final class TableZone implements Zone {
     if (summary.cutLengths() != 0 && findCut(name, 0, length, into)) {
       return into.has(Node.CUT) ? Kind.DELEGATED : Kind.REDIRECTED;
     }
-    if (table.read(name, 0, length, hash, into)) {
+    if (table.read(name, 0, length, hash, into) && !isOnlyHash(into)) {
       return Kind.EXISTS;
     }
     if (summary.wildcardLengths() != 0 && findWildcard(name, length, into)) {
@@ -125,6 +127,35 @@ final class TableZone implements Zone {
       glue = whole() ? glue(records) : node.foreignGlue();
     }
     return new Verdict(kind, records, glue);
+  }
+
+  @Override
+  public @Nullable Signing signing() {
+    return signing;
+  }
+
+  @Override
+  public boolean read(byte[] name, int length, long hash, Node into) {
+    return whole() && table.read(name, 0, length, hash, into);
+  }
+
+  @Override
+  public int encloser(byte[] name, int length, Node scratch) {
+    return encloser(name, 0, length, scratch);
+  }
+
+  private int encloser(byte[] name, int from, int length, Node scratch) {
+    int at = from;
+    while (length - at > apex.length()
+        && (!table.read(name, at, length, scratch) || isOnlyHash(scratch))) {
+      at += name[at] + 1;
+    }
+    return at;
+  }
+
+  /** To a lookup, the owner of an NSEC3 record and no more does not exist (RFC 5155, 7.2.8). */
+  private boolean isOnlyHash(Node entry) {
+    return signing != null && entry.isOnlyHash();
   }
 
   @Override
@@ -173,14 +204,10 @@ final class TableZone implements Zone {
 
   /** Finds the wildcard directly under the closest encloser of a name that does not exist. */
   private boolean findWildcard(byte[] name, int length, Node into) {
-    int apexAt = length - apex().length();
-    if (apexAt == 0) {
+    if (length == apex().length()) {
       return false;
     }
-    int encloser = name[0] + 1;
-    while (encloser < apexAt && !table.read(name, encloser, length, into)) {
-      encloser += name[encloser] + 1;
-    }
+    int encloser = encloser(name, name[0] + 1, length, into);
     if ((summary.wildcardLengths() >>> (length - encloser) & 1) == 0) {
       return false;
     }

@@ -34,6 +34,17 @@ public interface Zone {
    */
   Verdict.@Nullable Kind find(byte[] name, int length, long hash, Node into);
 
+  /** Null unless the zone is whole and its SOA is signed. */
+  @Nullable Signing signing();
+
+  /** As {@link #at}, without allocating. False if the name has no entry. */
+  boolean read(byte[] name, int length, long hash, Node into);
+
+  /**
+   * Where the closest encloser starts in a name within a whole zone: 0 if the name itself exists.
+   */
+  int encloser(byte[] name, int length, Node scratch);
+
   /**
    * The records that a name owns in a whole zone, sorted, the SOA aside. Cuts hide nothing here.
    */

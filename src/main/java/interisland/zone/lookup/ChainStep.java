@@ -1,6 +1,7 @@
 package interisland.zone.lookup;
 
 import interisland.dns.Name;
+import interisland.dns.Wire;
 import interisland.zone.Node;
 import interisland.zone.Records;
 import interisland.zone.Verdict;
@@ -56,13 +57,25 @@ final class ChainStep {
     byte[] bytes = node.bytes();
     int end = node.recordsTo();
     int at = node.recordsFrom();
-    int wanted = type == Type.ANY && at < end ? Records.type(bytes, at) : type;
+    int wanted = type == Type.ANY && at < end ? firstType() : type;
     while (at < end && Records.type(bytes, at) < wanted) {
       at = Records.next(bytes, at);
     }
     from = at;
     selected = at < end && Records.type(bytes, at) == wanted ? wanted : NOTHING;
     return selected != NOTHING;
+  }
+
+  /** Signatures alone cannot be validated, so they are taken only if there is nothing else. */
+  private int firstType() {
+    byte[] bytes = node.bytes();
+    for (int at = node.recordsFrom(); at < node.recordsTo(); at = Records.next(bytes, at)) {
+      int type = Records.type(bytes, at);
+      if (type != Type.RRSIG && type != Verdict.CONFIRMED_AT) {
+        return type;
+      }
+    }
+    return Type.RRSIG;
   }
 
   /** Whether the verdict speaks only for other types. It leaves nothing selected. */
@@ -100,22 +113,51 @@ final class ChainStep {
     return from < node.recordsTo();
   }
 
+  /** Whether the zone that was read can prove what it says. */
+  boolean isSigned() {
+    return zone != null && zone.signing() != null;
+  }
+
+  /** Whether every set is selected, and so every signature. */
+  boolean selectsAll() {
+    return selected == Type.ANY;
+  }
+
   void emit(RecordSink sink, int maxTtl) {
     byte[] bytes = node.bytes();
     for (int at = from; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
-      if (Records.type(bytes, at) == Verdict.CONFIRMED_AT) {
-        continue;
+      if (Records.type(bytes, at) != Verdict.CONFIRMED_AT) {
+        emit(at, sink, maxTtl);
       }
-      sink.accept(
-          name,
-          node.ownerOffset(),
-          length,
-          Records.type(bytes, at),
-          Math.min(Records.ttl(bytes, at), maxTtl),
-          bytes,
-          at + Records.HEADER_BYTES,
-          Records.next(bytes, at));
     }
+  }
+
+  /** Gives the selected set, and then its signatures. */
+  void emitSigned(RecordSink sink, int maxTtl) {
+    emit(sink, maxTtl);
+    byte[] bytes = node.bytes();
+    for (int at = node.recordsFrom();
+        at < node.recordsTo() && Records.type(bytes, at) <= Type.RRSIG;
+        at = Records.next(bytes, at)) {
+      if (Records.type(bytes, at) == Type.RRSIG
+          && Records.dataLength(bytes, at) >= Short.BYTES
+          && Wire.u16(bytes, at + Records.HEADER_BYTES) == selected) {
+        emit(at, sink, maxTtl);
+      }
+    }
+  }
+
+  private void emit(int at, RecordSink sink, int maxTtl) {
+    byte[] bytes = node.bytes();
+    sink.accept(
+        name,
+        node.ownerOffset(),
+        length,
+        Records.type(bytes, at),
+        Math.min(Records.ttl(bytes, at), maxTtl),
+        bytes,
+        at + Records.HEADER_BYTES,
+        Records.next(bytes, at));
   }
 
   private boolean isSelected(int at) {

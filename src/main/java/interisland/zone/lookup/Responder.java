@@ -80,6 +80,7 @@ public final class Responder {
       return Outcome.ERROR;
     }
     walk.limitTo(query.maxReplyBytes);
+    walk.prove(query.dnssecOk);
     walk.ask(query.name, query.nameLength, query.hash, around);
     try {
       Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);
@@ -150,7 +151,7 @@ public final class Responder {
           default -> Rcode.NOERROR;
         };
     if (!write(query, flags, rcode, true)
-        && !(status == Status.REFERRAL && write(query, flags, rcode, false))) {
+        && !((status == Status.REFERRAL || query.dnssecOk) && write(query, flags, rcode, false))) {
       if (query.tcp) {
         empty(query, available(query), Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, TOO_LARGE);
         return Outcome.ERROR;
@@ -160,16 +161,16 @@ public final class Responder {
     return walk.isStale() ? Outcome.STALE : Outcome.ANSWERED;
   }
 
-  private boolean write(Query query, int flags, int rcode, boolean optionalGlue) {
+  private boolean write(Query query, int flags, int rcode, boolean optional) {
     out.start(query, flags, rcode);
     walk.answers(out);
     out.endSection();
     walk.authority(out);
     out.endSection();
-    walk.glue(out, optionalGlue);
-    walk.versions(out);
+    walk.glue(out, optional);
+    walk.versions(out, optional);
     // Of all replies to a DS query, only one without EDNS has systemd-resolved stop validating.
-    if (query.edns && !(query.dnssecOk && query.type == Type.DS && walk.isNegative())) {
+    if (query.edns && !(query.dnssecOk && query.type == Type.DS && walk.lacksProofOfNoDs())) {
       out.opt(query, rcode);
       if (query.wantsVersion) {
         out.zoneVersion(Walk.soa(walk.zonesRead().getFirst()));

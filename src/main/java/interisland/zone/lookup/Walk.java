@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
+import interisland.zone.Admission;
 import interisland.zone.Records;
+import interisland.zone.Signing;
 import interisland.zone.Verdict.Kind;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -57,6 +59,10 @@ final class Walk {
   private long staleAgeMs;
   private long now;
   private int maxReplyBytes;
+  private boolean proving;
+
+  /** Made when first needed, as most walks are for one lookup without proofs. */
+  private @Nullable Proofs proofs;
 
   Walk(Uses used) {
     this.used = used;
@@ -70,6 +76,11 @@ final class Walk {
   /** Lets the walk leave out records that come after a reply of this size has overflowed. */
   void limitTo(int replyBytes) {
     maxReplyBytes = replyBytes;
+  }
+
+  /** Sets whether the sections have the signatures and proofs of signed zones. */
+  void prove(boolean wanted) {
+    proving = wanted;
   }
 
   /** The zone around the name may be given, to save finding it again. */
@@ -213,7 +224,7 @@ final class Walk {
     for (int i = 0; i < answered; i++) {
       ChainStep link = links[i];
       if (!link.repeats) {
-        link.emit(sink, maxTtl());
+        emit(link, sink);
       }
       if (link.redirects) {
         ChainStep next = links[i + 1];
@@ -222,7 +233,7 @@ final class Walk {
       }
     }
     if (answeredSoa != null) {
-      emitSoa(answeredSoa, sink);
+      emitSoa(answeredSoa, proving && !last().selectsAll(), sink);
     }
   }
 
@@ -236,20 +247,64 @@ final class Walk {
       ttl = Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl;
       if (denialFrom == AT_APEX) {
         emitSoa(soa, ttl, sink);
+        if (proving) {
+          emitSoaSignatures(requireNonNull(last().zone), ttl, sink);
+        }
       } else {
         ChainStep link = last();
         byte[] data = soa.data();
         sink.accept(link.name, denialFrom, link.length, Type.SOA, ttl, data, 0, data.length);
       }
     }
+    if (proving) {
+      emitProofs(sink);
+    }
   }
 
-  /** Gives the SOA of each zone read that no other section holds. */
-  void versions(RecordSink sink) {
+  /** Gives the DS set of a referral, and the proof of all that the chain found absent. */
+  private void emitProofs(RecordSink sink) {
+    if (proofs == null) {
+      proofs = new Proofs();
+    }
+    proofs.start(maxReplyBytes);
+    for (int i = 0; i < count; i++) {
+      ChainStep link = links[i];
+      if (!link.isSigned()) {
+        continue;
+      }
+      if (i == count - 1 && isNegative()) {
+        proofs.ofDenial(link);
+      } else if (i < count - 1 || status != Status.REFERRAL) {
+        proofs.ofAnswer(link);
+      } else {
+        if (link.select(Type.DS)) {
+          link.emitSigned(sink, maxTtl());
+        } else {
+          proofs.ofUnsignedCut(link);
+        }
+        link.select(Type.NS);
+      }
+    }
+    proofs.emit(sink, maxTtl());
+  }
+
+  /** Whether it denies a DS set, and not by the signed zone that would have it. */
+  boolean lacksProofOfNoDs() {
+    ChainStep link = last();
+    return isNegative()
+        && !(link.isSigned() && link.length > requireNonNull(link.zone).apex().length());
+  }
+
+  /**
+   * Gives the SOA of each zone read that no other section holds.
+   *
+   * @param optional whether to include signatures, if proofs are wanted (RFC 4035, 3.1.1)
+   */
+  void versions(RecordSink sink, boolean optional) {
     Name stated = isNegative() ? denial().owner() : answeredSoa == null ? null : answeredSoa.apex();
     for (int i = 0; i < zonesRead.size(); i++) {
       if (denialFrom != AT_APEX || !zonesRead.get(i).apex().equals(stated)) {
-        emitSoa(zonesRead.get(i), sink);
+        emitSoa(zonesRead.get(i), proving && optional, sink);
       }
     }
   }
@@ -261,16 +316,28 @@ final class Walk {
   /**
    * Gives the addresses of a referral's servers.
    *
-   * @param optional whether to include those outside the delegated name (RFC 9471)
+   * @param optional whether to include those outside the delegated name (RFC 9471), and their
+   *     signatures
    */
   void glue(RecordSink sink, boolean optional) {
     if (status == Status.REFERRAL && !sink.isFull()) {
       ChainStep link = last();
       Name cut = Name.fromWire(link.name, link.node.ownerOffset());
-      for (Rr address : requireNonNull(requireNonNull(link.zone).verdict(link.toName())).glue()) {
+      Zone zone = requireNonNull(link.zone);
+      List<Rr> glue = requireNonNull(zone.verdict(link.toName())).glue();
+      for (Rr address : glue) {
         if (optional || address.owner().isWithin(cut)) {
           emit(address, sink);
         }
+      }
+      if (optional && proving && link.isSigned()) {
+        glue.stream()
+            .map(Rr::owner)
+            .distinct()
+            .flatMap(server -> zone.at(server).stream())
+            .filter(
+                each -> Admission.covered(each) == Type.A || Admission.covered(each) == Type.AAAA)
+            .forEach(signature -> emit(signature, sink));
       }
     }
   }
@@ -279,9 +346,28 @@ final class Walk {
     return requireNonNull(zone.soa());
   }
 
-  private void emitSoa(Zone zone, RecordSink sink) {
+  private void emitSoa(Zone zone, boolean signed, RecordSink sink) {
     Rr soa = soa(zone);
-    emitSoa(soa, Math.min(soa.ttl(), maxTtl()), sink);
+    int ttl = Math.min(soa.ttl(), maxTtl());
+    emitSoa(soa, ttl, sink);
+    if (signed) {
+      emitSoaSignatures(zone, ttl, sink);
+    }
+  }
+
+  private static void emitSoaSignatures(Zone zone, int ttl, RecordSink sink) {
+    Signing signing = zone.signing();
+    for (int i = 0; signing != null && i < signing.soaSignatures().size(); i++) {
+      sink.accept(signing.soaSignatures().get(i), ttl);
+    }
+  }
+
+  private void emit(ChainStep link, RecordSink sink) {
+    if (proving && link.isSigned()) {
+      link.emitSigned(sink, maxTtl());
+    } else {
+      link.emit(sink, maxTtl());
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A zone's version has one SOA object.

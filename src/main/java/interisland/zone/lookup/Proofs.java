@@ -1,0 +1,149 @@
+package interisland.zone.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.zone.Signing;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.xbill.DNS.Type;
+
+/**
+ * Gathers the NSEC or NSEC3 records that one reply needs, each once (RFC 4035, 3.1.3, and RFC 5155,
+ * 7.2). Each step that it is given was read from a signed zone. One thread uses it, again and
+ * again.
+ */
+final class Proofs {
+  private final Nsec3Names hashed = new Nsec3Names();
+  private final byte[] scratch = new byte[Signing.SCRATCH_BYTES];
+  private final byte[] wildcard = new byte[Name.MAX_BYTES];
+
+  /** The records gathered, and after them steps to use again. */
+  private final List<ChainStep> found = new ArrayList<>();
+
+  private int count;
+  private int maxReplyBytes;
+
+  void start(int replyBytes) {
+    count = 0;
+    maxReplyBytes = replyBytes;
+  }
+
+  /** Proves that a wildcard was right to answer, if one did: no closer name exists. */
+  void ofAnswer(ChainStep step) {
+    int encloser = step.node.isWildcard() && step.node.ownerOffset() == 0 ? encloser(step) : 0;
+    if (encloser > 0) {
+      int from = isHashed(step) ? nextCloser(step, encloser) : 0;
+      add(step, step.name, from, step.length, false);
+    }
+  }
+
+  /** Proves which types the name has, or that it is absent and what the wildcard for it has. */
+  void ofDenial(ChainStep step) {
+    int encloser = encloser(step);
+    int proven = addClosest(step, 0, encloser);
+    if (encloser > 0) {
+      wildcard[0] = 1;
+      wildcard[1] = '*';
+      System.arraycopy(step.name, proven, wildcard, 2, step.length - proven);
+      add(step, wildcard, 0, 2 + step.length - proven, false);
+    }
+  }
+
+  /** Proves that the step's cut has no DS set. */
+  void ofUnsignedCut(ChainStep step) {
+    var _ = addClosest(step, step.node.ownerOffset(), step.node.ownerOffset());
+  }
+
+  /** Gives the records with their signatures, and lets go of their zones. */
+  void emit(RecordSink sink, int maxTtl) {
+    for (int i = 0; i < count; i++) {
+      found.get(i).emitSigned(sink, maxTtl);
+      found.get(i).zone = null;
+    }
+  }
+
+  /**
+   * Adds what matches the name that starts at an offset, or else shows its closest encloser, and
+   * returns where that starts. With opt-out a name may exist and have no NSEC3, so the closest that
+   * can be proved may lie higher.
+   */
+  private int addClosest(ChainStep step, int from, int encloser) {
+    if (!isHashed(step)) {
+      add(step, step.name, from, step.length, false);
+      return encloser;
+    }
+    int apexAt = step.length - requireNonNull(step.zone).apex().length();
+    int proven = encloser;
+    while (!add(step, step.name, proven, step.length, true) && proven < apexAt) {
+      proven += step.name[proven] + 1;
+    }
+    if (proven > from) {
+      add(step, step.name, nextCloser(step, proven), step.length, false);
+    }
+    return proven;
+  }
+
+  /** Adds the link of the step's zone that matches or covers a name, and says if there is one. */
+  private boolean add(ChainStep step, byte[] name, int from, int to, boolean mustMatch) {
+    Zone zone = requireNonNull(step.zone);
+    Signing signing = requireNonNull(zone.signing());
+    Signing.Hashing hashing = signing.hashing();
+    ChainStep link = spare();
+    int length;
+    if (hashing == null) {
+      length = signing.atOrBefore(name, from, to, scratch, link.name);
+    } else {
+      int end = hashed.make(hashing, zone.apex(), name, from, to);
+      length = signing.atOrBefore(hashed.name, 0, end, scratch, link.name);
+      if (mustMatch && !Arrays.equals(hashed.name, 0, end, link.name, 0, length)) {
+        return false;
+      }
+    }
+    if (length == 0) {
+      return false;
+    }
+    link.start(length, Name.hash(link.name, 0, length));
+    for (int i = 0; i < count; i++) {
+      if (link.hasNameOf(found.get(i)) && zone.equals(found.get(i).zone)) {
+        return true;
+      }
+    }
+    int type = hashing == null ? Type.NSEC : Type.NSEC3;
+    link.node.readFor(type, maxReplyBytes);
+    if (!zone.read(link.name, length, link.hash, link.node) || !link.select(type)) {
+      throw new IllegalStateException("the index of " + zone.apex() + " lists " + link.toName());
+    }
+    link.zone = zone;
+    count++;
+    return true;
+  }
+
+  private int encloser(ChainStep step) {
+    ChainStep spare = spare();
+    spare.node.readFor(Type.NSEC3, maxReplyBytes);
+    return requireNonNull(step.zone).encloser(step.name, step.length, spare.node);
+  }
+
+  private ChainStep spare() {
+    if (count == found.size()) {
+      found.add(new ChainStep());
+    }
+    return found.get(count);
+  }
+
+  /** Where the name starts that is one label longer than an ancestor. */
+  private static int nextCloser(ChainStep step, int ancestor) {
+    int at = 0;
+    while (at + step.name[at] + 1 < ancestor) {
+      at += step.name[at] + 1;
+    }
+    return at;
+  }
+
+  private static boolean isHashed(ChainStep step) {
+    return requireNonNull(requireNonNull(step.zone).signing()).hashing() != null;
+  }
+}
