@@ -9,6 +9,7 @@ import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ReplicatedLog;
+import interisland.dns.Name;
 import interisland.dtn.stream.TransportStatus;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,10 +144,33 @@ public final class HealthWatch {
       TransportStatus post =
           Call.await(here.thenComposeAsync(each -> each.transport().status(), loop), PATIENCE);
       long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
-      links.set(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
+      List<Alarm> found =
+          new ArrayList<>(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
+      found.addAll(judgeSignatures(parts, reach));
+      links.set(found);
     } catch (Refusal busy) {
       LOG.debug("the links were not judged", busy);
     }
+  }
+
+  private List<Alarm> judgeSignatures(Island parts, Reach reach) {
+    List<SignatureExpiry.Signed> signed =
+        SignatureExpiry.own(island, gateway.fence().latest().zones());
+    CompletableFuture<Set<Name>> hidden =
+        CompletableFuture.supplyAsync(
+            () ->
+                signed.stream()
+                    .map(SignatureExpiry.Signed::apex)
+                    .filter(parts.feeds()::isHidden)
+                    .collect(Collectors.toSet()),
+            parts.state().loop());
+    return SignatureExpiry.alarms(
+        signed,
+        Call.await(hidden, PATIENCE)::contains,
+        island,
+        reach.others(),
+        parts.directory().routes(),
+        parts.state().clock().now());
   }
 
   private static long realMs() {

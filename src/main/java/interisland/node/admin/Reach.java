@@ -72,6 +72,10 @@ final class Reach {
     return found;
   }
 
+  List<String> others() {
+    return others;
+  }
+
   private static boolean isPassedOn(Pulse pulse) {
     return !pulse.origin().equals(pulse.upstream());
   }
