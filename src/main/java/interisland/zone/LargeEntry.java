@@ -28,7 +28,13 @@ final class LargeEntry {
 
   /** The types that steer a lookup, whichever is asked for. */
   private static final int[] STEERING = {
-    Type.NS, Type.CNAME, Type.DNAME, Type.DS, Verdict.KNOWN_TYPES, Verdict.CONFIRMED_AT
+    Type.NS,
+    Type.CNAME,
+    Type.DNAME,
+    Type.DS,
+    Verdict.KNOWN_TYPES,
+    Verdict.CONFIRMED_AT,
+    Verdict.PROOF
   };
 
   private static final ValueLayout.OfChar U16 =
@@ -59,7 +65,7 @@ final class LargeEntry {
     int last = 0;
     for (int at = recordsFrom, due = 0; at < size; at = next(at)) {
       last = type(at);
-      first = first == 0 && last != Type.RRSIG ? last : first;
+      first = first == 0 && last != Type.RRSIG && !Verdict.isNote(last) ? last : first;
       if (at >= due) {
         found.add(at);
         due = at + BYTES_A_MARK;
@@ -141,7 +147,11 @@ final class LargeEntry {
     for (int room = replyBytes; room >= 0 && at < size && rank(at) <= lastRank; ) {
       // A reply may compress up to two names in the data of the oldest types.
       int saved = type(at) <= Type.MX ? 2 * Name.MAX_BYTES : 0;
-      room -= MIN_REPLY_BYTES_A_RECORD + Math.max(0, dataLength(at) - saved);
+      // Only some of a verdict's proofs go into any one reply.
+      room -=
+          type(at) == Verdict.PROOF
+              ? 0
+              : MIN_REPLY_BYTES_A_RECORD + Math.max(0, dataLength(at) - saved);
       at = next(at);
     }
     return at;

@@ -98,6 +98,11 @@ public final class Signing {
     return new Signing(apex, soaSignatures, hashing, chain, next);
   }
 
+  /** Whether two versions are both unsigned, or take their proofs from the same chain. */
+  public static boolean sameChain(@Nullable Signing one, @Nullable Signing other) {
+    return Arrays.equals(one == null ? null : one.chain, other == null ? null : other.chain);
+  }
+
   public List<Rr> soaSignatures() {
     return soaSignatures;
   }

@@ -120,11 +120,13 @@ final class TableZone implements Zone {
     }
     List<Rr> records = node.records(Name.fromWire(name.wire(), node.ownerOffset()));
     List<Rr> glue = List.of();
-    if (kind == Kind.REDIRECTED) {
+    if (!whole()) {
+      glue = kind == Kind.DELEGATED ? node.foreignGlue() : glue;
+    } else if (kind == Kind.REDIRECTED) {
       records.removeIf(record -> record.type() != Type.DNAME);
     } else if (kind == Kind.DELEGATED) {
       records.removeIf(record -> record.type() != Type.NS && record.type() != Type.DS);
-      glue = whole() ? glue(records) : node.foreignGlue();
+      glue = glue(records);
     }
     return new Verdict(kind, records, glue);
   }

@@ -26,7 +26,19 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    */
   public static final int CONFIRMED_AT = 201;
 
+  /**
+   * The type of a record that wraps an NSEC or NSEC3 record, or its signature: a byte for its
+   * purpose, its owner, its type in two bytes, and its data. One without data says that the zone is
+   * signed. It is a meta type too.
+   */
+  public static final int PROOF = 202;
+
   public static final int EVERY_TYPE = 0;
+
+  /** Whether records of a type speak of the verdict, and are not the name's own. */
+  public static boolean isNote(int type) {
+    return type == CONFIRMED_AT || type == PROOF;
+  }
 
   public static Rr confirmedAt(Name name, int type, long time) {
     ByteBuffer data = ByteBuffer.allocate(Short.BYTES + Long.BYTES);

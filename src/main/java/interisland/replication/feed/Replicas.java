@@ -12,6 +12,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -190,7 +191,7 @@ final class Replicas {
     if (keeps) {
       listener
           .namesToKeep(feed.origin, apex)
-          .forEach(name -> kept.put(name, requireNonNull(whole.verdict(name))));
+          .forEach(name -> kept.put(name, requireNonNull(ProvedVerdicts.of(whole, name))));
     }
     empty(feed, listing, followed && !adopted ? head.sequence() : 0);
     if (adopted) {

@@ -71,7 +71,7 @@ final class ChainStep {
     byte[] bytes = node.bytes();
     for (int at = node.recordsFrom(); at < node.recordsTo(); at = Records.next(bytes, at)) {
       int type = Records.type(bytes, at);
-      if (type != Type.RRSIG && type != Verdict.CONFIRMED_AT) {
+      if (type != Type.RRSIG && !Verdict.isNote(type)) {
         return type;
       }
     }
@@ -108,14 +108,25 @@ final class ChainStep {
   }
 
   boolean selectAll() {
+    boolean any = select(Type.ANY);
     from = node.recordsFrom();
     selected = Type.ANY;
-    return from < node.recordsTo();
+    return any;
   }
 
   /** Whether the zone that was read can prove what it says. */
   boolean isSigned() {
-    return zone != null && zone.signing() != null;
+    return zone != null && (zone.whole() ? zone.signing() != null : hasProofs());
+  }
+
+  private boolean hasProofs() {
+    byte[] bytes = node.bytes();
+    for (int at = node.recordsFrom(); at < node.recordsTo(); at = Records.next(bytes, at)) {
+      if (Records.type(bytes, at) == Verdict.PROOF) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether every set is selected, and so every signature. */
@@ -126,7 +137,7 @@ final class ChainStep {
   void emit(RecordSink sink, int maxTtl) {
     byte[] bytes = node.bytes();
     for (int at = from; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
-      if (Records.type(bytes, at) != Verdict.CONFIRMED_AT) {
+      if (!Verdict.isNote(Records.type(bytes, at))) {
         emit(at, sink, maxTtl);
       }
     }
@@ -135,13 +146,17 @@ final class ChainStep {
   /** Gives the selected set, and then its signatures. */
   void emitSigned(RecordSink sink, int maxTtl) {
     emit(sink, maxTtl);
+    emitSignatures(selected, sink, maxTtl);
+  }
+
+  void emitSignatures(int covered, RecordSink sink, int maxTtl) {
     byte[] bytes = node.bytes();
     for (int at = node.recordsFrom();
         at < node.recordsTo() && Records.type(bytes, at) <= Type.RRSIG;
         at = Records.next(bytes, at)) {
       if (Records.type(bytes, at) == Type.RRSIG
           && Records.dataLength(bytes, at) >= Short.BYTES
-          && Wire.u16(bytes, at + Records.HEADER_BYTES) == selected) {
+          && Wire.u16(bytes, at + Records.HEADER_BYTES) == covered) {
         emit(at, sink, maxTtl);
       }
     }

@@ -68,6 +68,7 @@ public final class MergedNames {
     Verdict verdict = zone.verdict(name);
     return verdict != null
         && verdict.kind() == Verdict.Kind.EXISTS
-        && !(zone.whole() ? zone.at(name) : verdict.records()).isEmpty();
+        && (zone.whole() ? zone.at(name) : verdict.records())
+            .stream().anyMatch(record -> record.type() != Verdict.PROOF);
   }
 }

@@ -3,6 +3,7 @@ package interisland.zone.lookup;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.zone.Signing;
 import interisland.zone.Zone;
 import java.util.ArrayList;
@@ -23,16 +24,23 @@ final class Proofs {
   /** The records gathered, and after them steps to use again. */
   private final List<ChainStep> found = new ArrayList<>();
 
+  /** The records that came with partial replicas' verdicts. */
+  private final List<Rr> carried = new ArrayList<>();
+
   private int count;
   private int maxReplyBytes;
 
   void start(int replyBytes) {
     count = 0;
+    carried.clear();
     maxReplyBytes = replyBytes;
   }
 
   /** Proves that a wildcard was right to answer, if one did: no closer name exists. */
   void ofAnswer(ChainStep step) {
+    if (addCarried(step, ProvedVerdicts.FOR_ANSWER)) {
+      return;
+    }
     int encloser = step.node.isWildcard() && step.node.ownerOffset() == 0 ? encloser(step) : 0;
     if (encloser > 0) {
       int from = isHashed(step) ? nextCloser(step, encloser) : 0;
@@ -42,6 +50,9 @@ final class Proofs {
 
   /** Proves which types the name has, or that it is absent and what the wildcard for it has. */
   void ofDenial(ChainStep step) {
+    if (addCarried(step, ProvedVerdicts.FOR_DENIAL)) {
+      return;
+    }
     int encloser = encloser(step);
     int proven = addClosest(step, 0, encloser);
     if (encloser > 0) {
@@ -54,7 +65,9 @@ final class Proofs {
 
   /** Proves that the step's cut has no DS set. */
   void ofUnsignedCut(ChainStep step) {
-    var _ = addClosest(step, step.node.ownerOffset(), step.node.ownerOffset());
+    if (!addCarried(step, ProvedVerdicts.FOR_DENIAL)) {
+      var _ = addClosest(step, step.node.ownerOffset(), step.node.ownerOffset());
+    }
   }
 
   /** Gives the records with their signatures, and lets go of their zones. */
@@ -62,6 +75,31 @@ final class Proofs {
     for (int i = 0; i < count; i++) {
       found.get(i).emitSigned(sink, maxTtl);
       found.get(i).zone = null;
+    }
+    for (int i = 0; i < carried.size(); i++) {
+      sink.accept(carried.get(i), Math.min(carried.get(i).ttl(), maxTtl));
+    }
+  }
+
+  /** Adds what the step's verdict came with, and says whether it is a partial replica's. */
+  private boolean addCarried(ChainStep step, byte purpose) {
+    boolean partial = !requireNonNull(step.zone).whole();
+    if (partial) {
+      ProvedVerdicts.unpack(step, purpose, carried);
+    }
+    return partial;
+  }
+
+  /** Gives the signatures of a partial replica's SOA, which it holds with its apex. */
+  void emitSoaSignatures(Zone partial, Uses used, RecordSink sink, int ttl) {
+    Name name = partial.apex();
+    ChainStep apex = spare();
+    System.arraycopy(name.wire(), 0, apex.name, 0, name.length());
+    apex.start(name.length(), name.hash());
+    apex.node.readFor(Type.SOA, maxReplyBytes);
+    if (partial.find(apex.name, apex.length, apex.hash, apex.node) != null) {
+      used.accept(apex.hash);
+      apex.emitSignatures(Type.SOA, sink, ttl);
     }
   }
 

@@ -62,7 +62,7 @@ final class Walk {
   private boolean proving;
 
   /** Made when first needed, as most walks are for one lookup without proofs. */
-  private @Nullable Proofs proofs;
+  private @Nullable Proofs gatherer;
 
   Walk(Uses used) {
     this.used = used;
@@ -263,10 +263,7 @@ final class Walk {
 
   /** Gives the DS set of a referral, and the proof of all that the chain found absent. */
   private void emitProofs(RecordSink sink) {
-    if (proofs == null) {
-      proofs = new Proofs();
-    }
-    proofs.start(maxReplyBytes);
+    Proofs proofs = startProofs();
     for (int i = 0; i < count; i++) {
       ChainStep link = links[i];
       if (!link.isSigned()) {
@@ -286,6 +283,14 @@ final class Walk {
       }
     }
     proofs.emit(sink, maxTtl());
+  }
+
+  private Proofs startProofs() {
+    if (gatherer == null) {
+      gatherer = new Proofs();
+    }
+    gatherer.start(maxReplyBytes);
+    return gatherer;
   }
 
   /** Whether it denies a DS set, and not by the signed zone that would have it. */
@@ -355,7 +360,13 @@ final class Walk {
     }
   }
 
-  private static void emitSoaSignatures(Zone zone, int ttl, RecordSink sink) {
+  private void emitSoaSignatures(Zone zone, int ttl, RecordSink sink) {
+    for (int i = 0; i < count && !zone.whole(); i++) {
+      if (zone.equals(links[i].zone) && links[i].isSigned()) {
+        startProofs().emitSoaSignatures(zone, used, sink, ttl);
+        return;
+      }
+    }
     Signing signing = zone.signing();
     for (int i = 0; signing != null && i < signing.soaSignatures().size(); i++) {
       sink.accept(signing.soaSignatures().get(i), ttl);

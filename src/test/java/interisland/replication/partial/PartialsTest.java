@@ -72,6 +72,31 @@ class PartialsTest {
   }
 
   @Test
+  void aNameOfASignedZoneBringsTheKeysAboveItInTheSameRoundTrip() {
+    String signature = " 60 IN RRSIG SOA 13 1 60 9000 1 1 earth. AQNR";
+    String key = " 60 IN DNSKEY 257 3 13 AQNR";
+    earth.edit(
+        "earth.",
+        "+earth." + signature,
+        "+earth." + key,
+        "+kids.earth. 60 IN NS ns.earth.",
+        "+kids.earth. 60 IN DS 1 8 1 " + "ab".repeat(20));
+    earth.create("kids.earth.", "kids.earth." + signature, "kids.earth." + key);
+    world.settle();
+    long before = mars.partials.requestsSent();
+    mars.replica.entry(() -> mars.partials.want(Name.of("x.kids.earth"), Type.A, false));
+    world.settle();
+    assertThat(mars.partials.requestsSent()).isEqualTo(before + 1);
+    Name kids = Name.of("kids.earth.");
+    assertThat(mars.zone("kids.earth.").verdict(kids).records())
+        .anyMatch(each -> each.type() == Type.DNSKEY);
+    assertThat(mars.zone("earth.").verdict(kids).records())
+        .anyMatch(each -> each.type() == Type.DS);
+    assertThat(mars.zone("earth.").verdict(kids.parent()).records())
+        .anyMatch(each -> each.type() == Type.DNSKEY);
+  }
+
+  @Test
   void aBacklogOfNamesIsAskedForAndTakenInNoFasterThanAMajorityAppliesIt() {
     world.link(false);
     int names = 40_000;

@@ -15,6 +15,7 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
@@ -35,7 +37,15 @@ class RandomEditsTest {
   @Test
   void everyHeldNameIsAsTheOriginHadItAtTheStatedSerial(@TempDir Path folder) throws IOException {
     for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
-      new Run(seed, folder).run();
+      new Run(seed, folder, false).run();
+    }
+  }
+
+  @Test
+  void soAreItsProofsAsTheZoneIsSignedInOneWayAfterAnother(@TempDir Path folder)
+      throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
+      new Run(seed, folder, true).run();
     }
   }
 
@@ -50,8 +60,12 @@ class RandomEditsTest {
     private final Map<Integer, Zone> versions = new HashMap<>();
     private final Map<Island, Integer> shown = new HashMap<>();
     private final List<Rr> records = new ArrayList<>();
+    private final boolean signs;
+    private MockSigner signer = MockSigner.UNSIGNED;
+    private Set<Rr> signed = Set.of();
 
-    Run(int seed, Path folder) {
+    Run(int seed, Path folder, boolean signs) {
+      this.signs = signs;
       this.seed = seed;
       this.folder = folder;
       random = new Random(seed);
@@ -111,7 +125,7 @@ class RandomEditsTest {
       assertThat(serial).isGreaterThanOrEqualTo(shown.getOrDefault(asker, 0));
       shown.put(asker, serial);
       for (Name name : held.names()) {
-        Verdict expected = versions.get(serial).verdict(name);
+        Verdict expected = ProvedVerdicts.of(versions.get(serial), name);
         if (!expected.equals(held.verdict(name))) {
           assertThat(held.verdict(name))
               .as("%s at %d, seed %d", name, serial, seed)
@@ -130,13 +144,23 @@ class RandomEditsTest {
           adds.add(record());
         }
       }
+      if (signs && random.nextInt(15) == 0) {
+        signer = MockSigner.values()[random.nextInt(MockSigner.values().length)];
+      }
+      List<Rr> after = new ArrayList<>(records);
+      after.removeAll(deletes);
+      after.addAll(adds);
+      Set<Rr> resigned = signer.sign(Name.of(APEX), after, versions.size());
+      signed.stream().filter(record -> !resigned.contains(record)).forEach(deletes::add);
+      resigned.stream().filter(record -> !signed.contains(record)).forEach(adds::add);
       try {
         earth.edit(APEX, deletes, adds);
       } catch (Refusal breaksARule) {
         return;
       }
-      records.removeAll(deletes);
-      records.addAll(adds);
+      records.clear();
+      records.addAll(after);
+      signed = resigned;
       versions.put(Serials.of(earth.zone(APEX).soa()), earth.zone(APEX));
     }
 

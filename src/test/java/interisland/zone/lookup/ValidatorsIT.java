@@ -29,8 +29,9 @@ import org.xbill.DNS.Section;
 import org.xbill.DNS.SimpleResolver;
 
 /**
- * BIND signs a tree of zones, Earth has them, and Tharsis replicates them. Knot serves the same
- * files, and Unbound and delv validate from the top zone's key alone.
+ * BIND signs a tree of zones, Earth has them, Tharsis replicates them, and Luna fetches their names
+ * and is then cut off. Knot serves the same files, and Unbound and delv validate from the top
+ * zone's key alone.
  */
 class ValidatorsIT {
   private static final List<String> SIGNED =
@@ -108,18 +109,45 @@ class ValidatorsIT {
             suffixes = ["tharsis."]
             zones = ["ZONES/tharsis.zone"]
             replicate = ["earth.", "*.earth."]
+            [islands.luna]
+            nodes = 1
+            suffixes = ["luna."]
             """
                     .formatted(
                         zones()
                             .map(zone -> "'" + file(zone) + "'")
                             .collect(Collectors.joining(",")))
-                + contact("earth", "tharsis", 0, 100_000, 5));
+                + contact("earth", "tharsis", 0, 100_000, 5)
+                + contact("earth", "tharsis", 6_000_000, 6_100_000, 5)
+                + contact("earth", "luna", 0, 6_100_000, 1));
     for (String zone : zones().toList()) {
       eventually(
           () ->
               assertThat(lab.dig("tharsis-1", "-y", lab.endpoints().tsig(), zone, "AXFR"))
                   .contains("XFR size"));
     }
+    fetchAtLuna();
+  }
+
+  /** Luna is never asked for a zone's apex, so whatever keys it has came unasked. */
+  private static void fetchAtLuna() throws IOException {
+    int port = port("luna-1");
+    List<String> names =
+        comparedQuestions().stream()
+            .map(List::getFirst)
+            .filter(name -> zones().noneMatch(name::equals))
+            .collect(Collectors.toCollection(ArrayList::new));
+    names.add("to.plain.earth.");
+    names.add("plain.earth.");
+    eventually(
+        () -> {
+          List<Integer> rcodes = new ArrayList<>();
+          for (String name : names) {
+            rcodes.add(ask(port, name, "A", false).getRcode());
+          }
+          assertThat(rcodes).containsOnly(Rcode.NOERROR, Rcode.NXDOMAIN);
+        });
+    lab.command("lab", "link", "down", "earth", "luna").ok();
   }
 
   @AfterAll
@@ -130,7 +158,7 @@ class ValidatorsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"earth-1", "tharsis-1"})
+  @ValueSource(strings = {"earth-1", "tharsis-1", "luna-1"})
   void answersAndProofsEqualKnots(String node) throws IOException {
     try (StockServer knot = new StockServer(folder.resolve("knot-" + node))) {
       knot.run(
@@ -151,12 +179,7 @@ class ValidatorsIT {
       for (String zone : zones().toList()) {
         eventually(() -> assertThat(ask(knot.port, zone, "SOA", false).getRcode()).isZero());
       }
-      List<List<String>> questions = questions();
-      for (String zone : SIGNED) {
-        CUTS.forEach(cut -> questions.add(List.of(cut + "." + zone, "A")));
-        CUTS.forEach(cut -> questions.add(List.of("x." + cut + "." + zone, "DS")));
-        questions.add(List.of("www." + zone, "NSEC"));
-      }
+      List<List<String>> questions = comparedQuestions();
       int port = port(node);
       SoftAssertions softly = new SoftAssertions();
       // Knot leaves out the NSEC which shows that this wildcard has no records.
@@ -172,11 +195,20 @@ class ValidatorsIT {
   }
 
   @Test
-  void unboundValidatesEveryKindOfAnswerAlsoAfterARestart() throws IOException {
-    lab.command("lab", "kill", "tharsis-1").ok();
-    lab.restart("tharsis-1");
-    lab.awaitAnswering("tharsis-1");
-    try (StockServer unbound = new StockServer(folder.resolve("unbound"))) {
+  void theOriginSaysThatItsSignaturesWouldExpireInTheBlackout() {
+    eventually(
+        () ->
+            assertThat(lab.curl("earth-1", "/v1/status").out())
+                .contains("signatures-expire", "while tharsis is out of reach"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tharsis-1", "luna-1"})
+  void unboundValidatesEveryKindOfAnswerAlsoAfterARestart(String node) throws IOException {
+    lab.command("lab", "kill", node).ok();
+    lab.restart(node);
+    lab.awaitAnswering(node);
+    try (StockServer unbound = new StockServer(folder.resolve("unbound-" + node))) {
       unbound.run(
           """
           server:
@@ -199,7 +231,7 @@ class ValidatorsIT {
           remote-control:
             control-enable: no
           """
-              .formatted(unbound.port, unbound.folder, anchor, port("tharsis-1")),
+              .formatted(unbound.port, unbound.folder, anchor, port(node)),
           "unbound",
           "-d",
           "-c");
@@ -224,14 +256,15 @@ class ValidatorsIT {
     }
   }
 
-  @Test
-  void delvValidatesEveryKindOfAnswer() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"tharsis-1", "luna-1"})
+  void delvValidatesEveryKindOfAnswer(String node) throws IOException {
     Path anchors =
         Files.writeString(
             folder.resolve("anchors"),
             anchor.replaceFirst(
                 "earth. IN DS (\\d+ 13 2) (.*)", "trust-anchors { earth. static-ds $1 \"$2\"; };"));
-    int port = port("tharsis-1");
+    int port = port(node);
     SoftAssertions softly = new SoftAssertions();
     for (List<String> question : questions()) {
       Shell.Result result =
@@ -257,6 +290,17 @@ class ValidatorsIT {
           .doesNotContain("resolution failed");
     }
     softly.assertAll();
+  }
+
+  /** Referrals too, which a validator that forwards cannot follow. */
+  private static List<List<String>> comparedQuestions() throws IOException {
+    List<List<String>> questions = questions();
+    for (String zone : SIGNED) {
+      CUTS.forEach(cut -> questions.add(List.of(cut + "." + zone, "A")));
+      CUTS.forEach(cut -> questions.add(List.of("x." + cut + "." + zone, "DS")));
+      questions.add(List.of("www." + zone, "NSEC"));
+    }
+    return questions;
   }
 
   private static List<List<String>> questions() throws IOException {

@@ -345,9 +345,14 @@ public final class ReplyWriter {
     if (!told) {
       end(subscription, after);
       refuse(name);
-    } else if (!owed && cause == Cause.CHANGE && comesByFeed(zone, encoded)) {
+      return;
+    }
+    if (!owed && cause == Cause.CHANGE && comesByFeed(zone, encoded)) {
       end(subscription, after);
-    } else if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
+      return;
+    }
+    sendKeys(zone);
+    if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
       Name target = target(name, verdict);
       Item item = new Item(name, verdict, owed);
       if (before == null && target == null && mayBeLate) {
@@ -365,6 +370,18 @@ public final class ReplyWriter {
       } else if (target != null && depth < MAX_ALIAS_DEPTH) {
         subscriber.asked.add(NameRequest.of(NameRequest.Kind.FOLLOW, target, Turn.LAST));
       }
+    }
+  }
+
+  /**
+   * A signed zone's apex goes along with any of its names. It has the keys and the SOA's
+   * signatures, and brings the DS set and the keys of an own zone above.
+   */
+  private void sendKeys(Zone zone) {
+    if (zone.signing() != null
+        && subscriptions.watches.get(subscription(zone.apex(), zone.apex())) == null) {
+      work++;
+      subscribe(zone.apex(), false, null, 0);
     }
   }
 

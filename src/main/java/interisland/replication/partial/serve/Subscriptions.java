@@ -18,12 +18,14 @@ import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Claim;
 import interisland.zone.Head;
+import interisland.zone.Signing;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.MergedNames;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -158,7 +160,7 @@ public final class Subscriptions implements Ledger.Listener {
     Zone before = requireNonNull(entry.zone);
     Zone after = requireNonNull(moved(apex, entry));
     Set<Name> changed = owners.upTo(MANY_OWNERS + 1);
-    if (changed.size() > MANY_OWNERS) {
+    if (changed.size() > MANY_OWNERS || !Signing.sameChain(before.signing(), after.signing())) {
       mark(Watches.within(apex, apex));
       return;
     }
@@ -227,7 +229,7 @@ public final class Subscriptions implements Ledger.Listener {
       return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
     }
     if (zone.whole()) {
-      return zone.verdict(name);
+      return ProvedVerdicts.of(zone, name);
     }
     Zones zones = replica.zones().snapshot();
     Zone nearest = zones.enclosing(name);

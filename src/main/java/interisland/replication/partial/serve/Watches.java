@@ -10,6 +10,7 @@ import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,8 @@ final class Watches {
 
   /**
    * The other names whose records decide a verdict, but for those above the name: the servers of
-   * its delegation, or the wildcard that answers for it or would if it existed.
+   * its delegation, or the wildcard that answers for it or would if it existed, and the links of
+   * its proofs. A link that is added beside one of those changes it too.
    */
   static List<Name> dependencies(Zone zone, Name name, Verdict verdict) {
     Stream<Name> names =
@@ -74,7 +76,9 @@ final class Watches {
                   : Stream.empty();
           case REDIRECTED -> Stream.empty();
         };
-    return names.filter(other -> other.isWithin(zone.apex()) && !other.equals(name)).toList();
+    return Stream.concat(names, ProvedVerdicts.links(verdict).stream())
+        .filter(other -> other.isWithin(zone.apex()) && !other.equals(name))
+        .toList();
   }
 
   private static Name wildcardFor(Zone zone, Name absent) {

@@ -280,6 +280,11 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
             yield second + Name.lengthAt(data, second) + 5 * Integer.BYTES;
           }
           case Verdict.CONFIRMED_AT -> Short.BYTES + Long.BYTES;
+          case Verdict.PROOF ->
+              data.length == 0
+                  ? 0
+                  : Math.max(
+                      1 + Name.lengthAt(data, 1) + Short.BYTES, Math.min(data.length, 0xffff));
           default -> Math.min(data.length, 0xffff);
         };
     if (end != data.length) {
