@@ -91,6 +91,14 @@ public final class Responder {
         empty(query, 0, Rcode.REFUSED, ExtendedErrorCodeOption.NOT_AUTHORITATIVE, OUTSIDE);
         return Outcome.REFUSED;
       }
+      if (status == Status.UNKNOWN_TYPE && isValidatorsDs(query)) {
+        // After a SERVFAIL, systemd-resolved would not notice that EDNS is missing.
+        out.start(query, available(query), Rcode.REFUSED);
+        out.endSection();
+        out.endSection();
+        out.finish(query);
+        return Outcome.ERROR;
+      }
       if (status == Status.UNKNOWN_TYPE) {
         fail(
             query,
@@ -169,8 +177,7 @@ public final class Responder {
     out.endSection();
     walk.glue(out, optional);
     walk.versions(out, optional);
-    // Of all replies to a DS query, only one without EDNS has systemd-resolved stop validating.
-    if (query.edns && !(query.dnssecOk && query.type == Type.DS && walk.lacksProofOfNoDs())) {
+    if (query.edns && !(isValidatorsDs(query) && walk.lacksProofOfNoDs())) {
       out.opt(query, rcode);
       if (query.wantsVersion) {
         out.zoneVersion(Walk.soa(walk.zonesRead().getFirst()));
@@ -204,6 +211,14 @@ public final class Responder {
       out.note(text);
     }
     out.finish(query);
+  }
+
+  /**
+   * Of all replies that prove nothing about a DS set, only one without EDNS has systemd-resolved
+   * stop validating.
+   */
+  private static boolean isValidatorsDs(Query query) {
+    return query.dnssecOk && query.type == Type.DS;
   }
 
   /** A blackout makes every answer stale, so the text is made only when the age changes. */

@@ -2,15 +2,39 @@ package interisland.zone.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Verdict;
+import interisland.zone.file.RecordText;
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
 
 /** A resolver's zone denies names in a form that a forwarder of any domain accepts. */
 class OutsideDenialTest {
   private static final String SOA =
       " 60 IN SOA interisland.invalid. interisland.invalid. 7 1 1 1 60";
+
+  @Test
+  void aValidatorsQueryForADsSetThatWasNotFetchedIsRefusedWithoutEdns() {
+    Rig rig = new Rig();
+    Name name = Name.of("www.shop.com.");
+    Rr types = Verdict.knownTypes(name, new TreeSet<>(List.of(Type.A)));
+    rig.tables.installPartial(Name.ROOT, Rig.INFO, Rig.HEAD);
+    rig.tables.advance(Name.ROOT, RecordText.parse("." + SOA), Rig.HEAD);
+    rig.tables.hold(Name.ROOT, name, new Verdict(Verdict.Kind.EXISTS, List.of(types), List.of()));
+    for (String type : List.of("DS", "LOC")) {
+      Message reply = rig.send(ProofsTest.secure("www.shop.com.", type), false);
+      assertThat(reply.getRcode()).isEqualTo(type.equals("DS") ? Rcode.REFUSED : Rcode.SERVFAIL);
+      assertThat(reply.getOPT() == null).isEqualTo(type.equals("DS"));
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({
