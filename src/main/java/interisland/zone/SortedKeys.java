@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * allocates nothing. Pages shrink and go, but never merge.
  */
 final class SortedKeys {
-  static final SortedKeys EMPTY = new SortedKeys(List.of(), List.of());
+  static final SortedKeys EMPTY = page(List.of(), List.of());
 
   private static final int PAGE_KEYS = 32;
 
@@ -24,14 +25,19 @@ final class SortedKeys {
 
   private final SortedKeys[] children;
 
-  private SortedKeys(List<byte[]> keys, List<SortedKeys> children) {
+  private SortedKeys(byte[] bytes, int[] starts, SortedKeys[] children) {
+    this.bytes = bytes;
+    this.starts = starts;
+    this.children = children;
+  }
+
+  private static SortedKeys page(List<byte[]> keys, List<SortedKeys> children) {
     ByteWriter out = new ByteWriter();
-    starts = new int[keys.size() + 1];
+    int[] starts = new int[keys.size() + 1];
     for (int i = 0; i < keys.size(); i++) {
       starts[i + 1] = out.raw(keys.get(i)).size();
     }
-    bytes = out.toBytes();
-    this.children = children.toArray(SortedKeys[]::new);
+    return new SortedKeys(out.toBytes(), starts, children.toArray(SortedKeys[]::new));
   }
 
   /** Sorts the list, whose keys must all differ. */
@@ -76,21 +82,54 @@ final class SortedKeys {
     int at = place(key, key.length);
     if (!isLeaf()) {
       int child = Math.max(at, 0);
-      List<SortedKeys> next = new ArrayList<>(Arrays.asList(children));
-      next.addAll(child, next.remove(child).change(key, present));
-      return parents(next);
+      return replace(child, children[child].change(key, present));
     }
-    List<byte[]> keys = new ArrayList<>(size() + 1);
-    for (int i = 0; i < size(); i++) {
-      keys.add(key(i));
+    if (present == (at >= 0 && hasAt(at, key, key.length))) {
+      return List.of(this);
     }
-    if (at >= 0 && Arrays.equals(keys.get(at), key)) {
-      keys.remove(at--);
+    SortedKeys next = present ? inserted(at + 1, key) : removed(at);
+    return next.size() > 0 && next.size() <= PAGE_KEYS
+        ? List.of(next)
+        : pages(IntStream.range(0, next.size()).mapToObj(next::key).toList(), List.of());
+  }
+
+  /** Most changes leave a child's first key, and then the keys here are shared. */
+  private List<SortedKeys> replace(int child, List<SortedKeys> pages) {
+    if (pages.size() == 1 && hasAt(child, pages.getFirst().bytes, pages.getFirst().starts[1])) {
+      SortedKeys[] next = children.clone();
+      next[child] = pages.getFirst();
+      return List.of(new SortedKeys(bytes, starts, next));
     }
-    if (present) {
-      keys.add(at + 1, key);
+    List<SortedKeys> next = new ArrayList<>(Arrays.asList(children));
+    next.remove(child);
+    next.addAll(child, pages);
+    return parents(next);
+  }
+
+  private SortedKeys inserted(int at, byte[] key) {
+    byte[] next = Arrays.copyOf(bytes, bytes.length + key.length);
+    System.arraycopy(key, 0, next, starts[at], key.length);
+    System.arraycopy(bytes, starts[at], next, starts[at] + key.length, bytes.length - starts[at]);
+    int[] places = Arrays.copyOf(starts, starts.length + 1);
+    for (int i = at; i < starts.length; i++) {
+      places[i + 1] = starts[i] + key.length;
     }
-    return pages(keys, List.of());
+    return new SortedKeys(next, places, children);
+  }
+
+  private SortedKeys removed(int at) {
+    int length = starts[at + 1] - starts[at];
+    byte[] next = Arrays.copyOf(bytes, bytes.length - length);
+    System.arraycopy(bytes, starts[at + 1], next, starts[at], next.length - starts[at]);
+    int[] places = Arrays.copyOf(starts, starts.length - 1);
+    for (int i = at; i < places.length; i++) {
+      places[i] = starts[i + 1] - length;
+    }
+    return new SortedKeys(next, places, children);
+  }
+
+  private boolean hasAt(int index, byte[] key, int length) {
+    return Arrays.equals(bytes, starts[index], starts[index + 1], key, 0, length);
   }
 
   /** The index of this page's last key that is not after the given one, or -1. */
@@ -125,8 +164,7 @@ final class SortedKeys {
     for (int from = 0, left = Math.ceilDiv(keys.size(), PAGE_KEYS); left > 0; left--) {
       int to = from + (keys.size() - from) / left;
       pages.add(
-          new SortedKeys(
-              keys.subList(from, to), children.isEmpty() ? children : children.subList(from, to)));
+          page(keys.subList(from, to), children.isEmpty() ? children : children.subList(from, to)));
       from = to;
     }
     return pages;
