@@ -80,6 +80,7 @@ final class Rollback {
             Invariant.FORGOTTEN_IS_NOT_REMOVED,
             Invariant.RESTORE_PASSES_EVERY_SERIAL,
             Invariant.LOAD_UNDOES_NO_UPDATE,
+            Invariant.RESTORED_STAYS_SHUT,
             Invariant.NO_CRASH));
     world.space.tap = (_, _) -> {};
     trial.faults.heal();

@@ -250,6 +250,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.awaited().containsKey(apex);
   }
 
+  /** See {@link Tenures#isUnpromised}. */
+  public boolean isUnpromised(Name apex) {
+    return registry().tenures.isUnpromised(apex);
+  }
+
   /** See {@link Tenures#isPromised}. */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
     return registry().tenures.isPromised(apex, digest, force);
@@ -523,6 +528,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void finishEntry() {
     followDeeds();
     publisher.finishEntry(registry().own());
+    hiding.followSuffixes();
     registry().reconcile(replicas);
     hiding.followSuffixes();
     // Those steps may replace zones too, and no checkpoint would hold that the list is behind.

@@ -61,9 +61,12 @@ record Giving(Context context, Registry registry) {
   /** Signs the deed that is {@link #due}, and says whether there was one. Only in a command. */
   boolean sign(Hiding hiding) {
     Deed deed = due();
-    if (deed != null) {
-      boolean stays = deed.holder().equals(context.island());
-      context.directory().convey(deed, stays ? new byte[0] : papers(deed.suffix(), hiding));
+    if (deed != null && deed.holder().equals(context.island())) {
+      context.directory().convey(deed, new byte[0]);
+    } else if (deed != null) {
+      List<Zone> leaving = currentZones(goesWith(deed.suffix()));
+      context.directory().convey(deed, papers(deed.suffix(), hiding));
+      leaving.forEach(zone -> registry.tenures.state.handedOver.add(zone.apex()));
     }
     return deed != null;
   }
@@ -73,16 +76,12 @@ record Giving(Context context, Registry registry) {
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
     SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
     serials.removed().stream().filter(goes).forEach(apex -> promises.put(apex, null));
-    for (Zone zone : context.editor().snapshot().all()) {
-      if (zone.info().origin().equals(context.island())
-          && goes.test(zone.apex())
-          && !context.suffixes().isOutdated(zone.apex())) {
-        promises.put(
-            zone.apex(),
-            zone.whole()
-                ? new Papers.Promise(Papers.brief(zone.head().digest()), context.island())
-                : Papers.Promise.ANY);
-      }
+    for (Zone zone : currentZones(goes)) {
+      promises.put(
+          zone.apex(),
+          zone.whole()
+              ? new Papers.Promise(Papers.brief(zone.head().digest()), context.island())
+              : Papers.Promise.ANY);
     }
     registry
         .tenures
@@ -106,6 +105,13 @@ record Giving(Context context, Registry registry) {
                 apexes)
             .toBytes();
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  private List<Zone> currentZones(Predicate<Name> goes) {
+    return context.editor().snapshot().all().stream()
+        .filter(zone -> zone.info().origin().equals(context.island()))
+        .filter(zone -> goes.test(zone.apex()) && !context.suffixes().isOutdated(zone.apex()))
+        .toList();
   }
 
   private @Nullable Ceiling ceiling(OwnSerials serials, Name apex) {
