@@ -85,6 +85,8 @@ class RandomEditsTest {
           if (asker.lookUp(name.toString()).status() == Answer.Status.MISS) {
             asker.replica.entry(() -> asker.partials.want(name, Type.A, false, Turn.of(9999, 0)));
           }
+        } else if (choice < 58 && !signed.isEmpty()) {
+          asker.ask(List.copyOf(signed).get(random.nextInt(signed.size())).owner().toString());
         } else if (choice < 75) {
           asker.ask(name(4));
         } else if (choice < 80) {
@@ -145,7 +147,8 @@ class RandomEditsTest {
         }
       }
       if (signs && random.nextInt(15) == 0) {
-        signer = MockSigner.values()[random.nextInt(MockSigner.values().length)];
+        List<MockSigner> all = List.of(MockSigner.values());
+        signer = all.get(random.nextInt(all.size()));
       }
       List<Rr> after = new ArrayList<>(records);
       after.removeAll(deletes);

@@ -8,6 +8,7 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ReplySection;
+import interisland.zone.Node;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.ProvedVerdicts;
@@ -70,10 +71,7 @@ final class Watches {
               verdict.records().stream()
                   .filter(record -> record.type() == Type.NS)
                   .map(record -> Name.fromWire(record.data()));
-          case EXISTS, ABSENT ->
-              zone.whole() && !zone.exists(name)
-                  ? Stream.of(wildcardFor(zone, name))
-                  : Stream.empty();
+          case EXISTS, ABSENT -> zone.whole() ? wildcardFor(zone, name) : Stream.empty();
           case REDIRECTED -> Stream.empty();
         };
     return Stream.concat(names, ProvedVerdicts.links(verdict).stream())
@@ -81,12 +79,11 @@ final class Watches {
         .toList();
   }
 
-  private static Name wildcardFor(Zone zone, Name absent) {
-    Name encloser = absent.parent();
-    while (!zone.exists(encloser)) {
-      encloser = encloser.parent();
-    }
-    return Name.fromWire(new ByteWriter().u8(1).u8('*').raw(encloser.wire()).toBytes());
+  /** None if the name exists. */
+  private static Stream<Name> wildcardFor(Zone zone, Name name) {
+    int at = zone.encloser(name.wire(), name.length(), new Node());
+    ByteWriter wildcard = new ByteWriter().u8(1).u8('*').raw(name.wire(), at, name.length() - at);
+    return at == 0 ? Stream.empty() : Stream.of(Name.fromWire(wildcard.toBytes()));
   }
 
   static Subscription subscription(Row row) {
