@@ -18,6 +18,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
+| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates
 

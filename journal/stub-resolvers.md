@@ -14,6 +14,9 @@ With `DNSSEC=allow-downgrade`, systemd-resolved 252 failed every name: it asks f
 
 So a denial of a DS set, asked with DO, has no OPT record. That host then asks without EDNS, and gets large answers over TCP.
 
+Outside names still failed, since their DS sets are not fetched and got SERVFAIL. Our first guess, the same SERVFAIL without OPT, failed 10 lookups of 10: its debug log shows that it retries a SERVFAIL with fewer features, and so never counts the missing OPT.
+NODATA would deny a set that may exist. REFUSED without OPT claims nothing, and all 10 lookups were right, the first too. A denial that a signed parent [proves](dnssec-proofs.md) keeps its OPT.
+
 ## Referrals
 
 A stub reads a referral as "no such data". Clearing RA would help glibc alone (see [search lists](search-lists.md)), so with RD set the referral now comes as SERVFAIL. Where the delegating island has a resolver for the root, the

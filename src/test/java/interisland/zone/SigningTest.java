@@ -9,6 +9,7 @@ import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -94,7 +95,7 @@ class SigningTest {
     }
   }
 
-  private void assertOrder(Zone zone, TreeSet<Name> chain, Name first) {
+  private void assertOrder(Zone zone, NavigableSet<Name> chain, Name first) {
     for (int i = 0; i < 200 && zone.signing() != null; i++) {
       Name name = i == 0 ? first : name();
       assertThat(atOrBefore(zone, name))

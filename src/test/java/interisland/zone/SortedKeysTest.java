@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -36,11 +37,11 @@ class SortedKeysTest {
     assertThat(keys.first()).isNull();
   }
 
-  private static byte[] anyOf(TreeSet<byte[]> model, byte[] near) {
+  private static byte[] anyOf(NavigableSet<byte[]> model, byte[] near) {
     return model.ceiling(near) == null ? model.first() : model.ceiling(near);
   }
 
-  private void assertEqual(SortedKeys keys, TreeSet<byte[]> model) {
+  private void assertEqual(SortedKeys keys, NavigableSet<byte[]> model) {
     assertThat(keys.first()).isEqualTo(model.isEmpty() ? null : model.first());
     byte[] found = new byte[3];
     for (int i = 0; i < 2000; i++) {
