@@ -8,6 +8,7 @@ import interisland.external.xfr.StockServer;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +71,7 @@ class ValidatorsIT {
               www gone 0 zzz x.www x.y.gone deep c.deep x.c.deep a.b.c.deep wild *.wild q.wild
               p.q.wild x.*.wild y.wild z.y.wild q.empty *.empty alias dangling p.any abroad moved
               q.moved z.y.moved caa \\000.odd \\000\\000.odd \\002.odd \\255.odd above x.above"""
-                  .split("\\s"))
+                  .split("\\s", -1))
           .toList();
 
   private static final List<String> CUTS = List.of("secure", "open", "cut.above");
@@ -313,7 +314,7 @@ class ValidatorsIT {
       Files.readAllLines(file(zone)).stream()
           .filter(line -> line.matches("\\S+\\s+\\d+\\s+IN\\s+NSEC3\\s.*"))
           .limit(1)
-          .forEach(line -> questions.add(List.of(line.split("\\s")[0], "A")));
+          .forEach(line -> questions.add(List.of(line.split("\\s", -1)[0], "A")));
     }
     questions.add(List.of("plain.earth.", "DS"));
     return questions;
@@ -329,7 +330,8 @@ class ValidatorsIT {
 
   private static Message ask(int port, String name, String type, boolean recursive)
       throws IOException {
-    SimpleResolver resolver = new SimpleResolver(new InetSocketAddress("127.0.0.1", port));
+    SimpleResolver resolver =
+        new SimpleResolver(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     resolver.setEDNS(0, 1232, ExtendedFlags.DO, List.of());
     return resolver.send(Rig.question(name, type, recursive));
   }
