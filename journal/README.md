@@ -142,6 +142,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |
 | [baseline](baseline.md) | the first full-size run |
+| [cost-of-the-rules](cost-of-the-rules.md) | the full worst day on 0.5, beside 0.4.0 |
 | [ten-times](ten-times.md) | what ten times the size exposed |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
 
@@ -538,6 +539,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restore_before_primary_remove_lowers_serial` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
+| `rolled-back-outlives-restore` | open | [notes](bugs/rolled-back-outlives-restore.md) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | fixed by [deeds](deeds.md) | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
