@@ -5,6 +5,7 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.external.xfr.StockServer;
+import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
@@ -99,12 +100,9 @@ class ValidatorsIT {
     lab =
         RunningLab.up(
             "validators",
-            """
-            speed = 20
-            [islands.earth]
-            nodes = 1
-            suffixes = ["earth."]
-            zones = [%s]
+            "speed = 20\n"
+                + earth()
+                + """
             [islands.tharsis]
             nodes = 1
             suffixes = ["tharsis."]
@@ -114,10 +112,6 @@ class ValidatorsIT {
             nodes = 1
             suffixes = ["luna."]
             """
-                    .formatted(
-                        zones()
-                            .map(zone -> "'" + file(zone) + "'")
-                            .collect(Collectors.joining(",")))
                 + contact("earth", "tharsis", 0, 100_000, 5)
                 + contact("earth", "tharsis", 6_000_000, 6_100_000, 5)
                 + contact("earth", "luna", 0, 6_100_000, 1));
@@ -127,12 +121,17 @@ class ValidatorsIT {
               assertThat(lab.dig("tharsis-1", "-y", lab.endpoints().tsig(), zone, "AXFR"))
                   .contains("XFR size"));
     }
-    fetchAtLuna();
+    fetch(port("luna-1"));
+    lab.command("lab", "link", "down", "earth", "luna").ok();
+  }
+
+  private static String earth() {
+    return "[islands.earth]\nnodes = 1\nsuffixes = ['earth.']\nzones = [%s]\n"
+        .formatted(zones().map(zone -> "'" + file(zone) + "'").collect(Collectors.joining(",")));
   }
 
   /** Luna is never asked for a zone's apex, so whatever keys it has came unasked. */
-  private static void fetchAtLuna() throws IOException {
-    int port = port("luna-1");
+  private static List<String> fetch(int port) throws IOException {
     List<String> names =
         comparedQuestions().stream()
             .map(List::getFirst)
@@ -148,7 +147,7 @@ class ValidatorsIT {
           }
           assertThat(rcodes).containsOnly(Rcode.NOERROR, Rcode.NXDOMAIN);
         });
-    lab.command("lab", "link", "down", "earth", "luna").ok();
+    return names;
   }
 
   @AfterAll
@@ -260,14 +259,46 @@ class ValidatorsIT {
   @ParameterizedTest
   @ValueSource(strings = {"tharsis-1", "luna-1"})
   void delvValidatesEveryKindOfAnswer(String node) throws IOException {
+    validateWithDelv(port(node), questions());
+  }
+
+  @Test
+  void namesFetchedBeforeTheSwitchGetTheirProofsUnasked() throws Exception {
+    Release.LAST.require();
+    String scenario =
+        "speed = 20\n"
+            + earth()
+            + "[islands.luna]\nnodes = 1\nsuffixes = ['luna.']\n"
+            + contact("earth", "luna", 0, 6_100_000, 1);
+    try (RunningLab old = RunningLab.upUnswitched("validators-switch", scenario)) {
+      int port = old.endpoints().node("luna-1").dnsAddress().getPort();
+      List<String> names = fetch(port);
+      assertThat(ask(port, "gone.nsec.earth.", "A", false).toString()).doesNotContain("RRSIG");
+      eventually(() -> old.command("upgrade").ok());
+      // The other lab's Luna fetched the same names from this version.
+      eventually(
+          () -> {
+            for (String name : names) {
+              assertThat(sections(ask(port, name, "A", false)))
+                  .isEqualTo(sections(ask(port("luna-1"), name, "A", false)));
+            }
+          });
+      for (String node : List.of("earth-1", "luna-1")) {
+        eventually(() -> assertThat(old.curl(node, "/v1/status").out()).contains("\"alarms\":[]"));
+      }
+      old.command("lab", "link", "down", "earth", "luna").ok();
+      validateWithDelv(port, questions().stream().filter(q -> q.get(1).equals("A")).toList());
+    }
+  }
+
+  private static void validateWithDelv(int port, List<List<String>> questions) throws IOException {
     Path anchors =
         Files.writeString(
             folder.resolve("anchors"),
             anchor.replaceFirst(
                 "earth. IN DS (\\d+ 13 2) (.*)", "trust-anchors { earth. static-ds $1 \"$2\"; };"));
-    int port = port(node);
     SoftAssertions softly = new SoftAssertions();
-    for (List<String> question : questions()) {
+    for (List<String> question : questions) {
       Shell.Result result =
           Shell.run(
               "delv",
