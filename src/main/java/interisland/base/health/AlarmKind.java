@@ -164,6 +164,10 @@ public enum AlarmKind {
       "A zone's serial is near [its ceiling](../guide/runbooks.md#serials), past which"
           + " updates are refused",
       "Take a backup with `--supersede`"),
+  SIGNATURES_EXPIRE(
+      "A signature in an own zone has expired, or [would expire in a planned"
+          + " blackout](dns.md#signatures-in-a-blackout)",
+      "Sign the zone again, for longer"),
   STREAM_GAP(
       "For three planned round trips, an island's messages have waited behind a missing"
           + " fragment",

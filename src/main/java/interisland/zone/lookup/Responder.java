@@ -80,6 +80,7 @@ public final class Responder {
       return Outcome.ERROR;
     }
     walk.limitTo(query.maxReplyBytes);
+    walk.prove(query.dnssecOk);
     walk.ask(query.name, query.nameLength, query.hash, around);
     try {
       Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);
@@ -89,6 +90,14 @@ public final class Responder {
       if (status == Status.REFUSED) {
         empty(query, 0, Rcode.REFUSED, ExtendedErrorCodeOption.NOT_AUTHORITATIVE, OUTSIDE);
         return Outcome.REFUSED;
+      }
+      if (status == Status.UNKNOWN_TYPE && isValidatorsDs(query)) {
+        // After a SERVFAIL, systemd-resolved would not notice that EDNS is missing.
+        out.start(query, available(query), Rcode.REFUSED);
+        out.endSection();
+        out.endSection();
+        out.finish(query);
+        return Outcome.ERROR;
       }
       if (status == Status.UNKNOWN_TYPE) {
         fail(
@@ -154,7 +163,7 @@ public final class Responder {
           default -> Rcode.NOERROR;
         };
     if (!write(query, flags, rcode, true)
-        && !(status == Status.REFERRAL && write(query, flags, rcode, false))) {
+        && !((status == Status.REFERRAL || query.dnssecOk) && write(query, flags, rcode, false))) {
       if (query.tcp) {
         empty(query, available(query), Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, TOO_LARGE);
         return Outcome.ERROR;
@@ -164,16 +173,15 @@ public final class Responder {
     return walk.isStale() ? Outcome.STALE : Outcome.ANSWERED;
   }
 
-  private boolean write(Query query, int flags, int rcode, boolean optionalGlue) {
+  private boolean write(Query query, int flags, int rcode, boolean optional) {
     out.start(query, flags, rcode);
     walk.answers(out);
     out.endSection();
     walk.authority(out);
     out.endSection();
-    walk.glue(out, optionalGlue);
-    walk.versions(out);
-    // Of all replies to a DS query, only one without EDNS has systemd-resolved stop validating.
-    if (query.edns && !(query.dnssecOk && query.type == Type.DS && walk.isNegative())) {
+    walk.glue(out, optional);
+    walk.versions(out, optional);
+    if (query.edns && !(isValidatorsDs(query) && walk.lacksProofOfNoDs())) {
       out.opt(query, rcode);
       if (query.wantsVersion) {
         out.zoneVersion(Walk.soa(walk.zonesRead().getFirst()));
@@ -207,6 +215,14 @@ public final class Responder {
       out.note(text);
     }
     out.finish(query);
+  }
+
+  /**
+   * Of all replies that prove nothing about a DS set, only one without EDNS has systemd-resolved
+   * stop validating.
+   */
+  private static boolean isValidatorsDs(Query query) {
+    return query.dnssecOk && query.type == Type.DS;
   }
 
   /** A blackout makes every answer stale, so the text is made only when the age changes. */

@@ -8,8 +8,10 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ReplySection;
+import interisland.zone.Node;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +61,8 @@ final class Watches {
 
   /**
    * The other names whose records decide a verdict, but for those above the name: the servers of
-   * its delegation, or the wildcard that answers for it or would if it existed.
+   * its delegation, or the wildcard that answers for it or would if it existed, and the links of
+   * its proofs. A link that is added beside one of those changes it too.
    */
   static List<Name> dependencies(Zone zone, Name name, Verdict verdict) {
     Stream<Name> names =
@@ -68,21 +71,19 @@ final class Watches {
               verdict.records().stream()
                   .filter(record -> record.type() == Type.NS)
                   .map(record -> Name.fromWire(record.data()));
-          case EXISTS, ABSENT ->
-              zone.whole() && !zone.exists(name)
-                  ? Stream.of(wildcardFor(zone, name))
-                  : Stream.empty();
+          case EXISTS, ABSENT -> zone.whole() ? wildcardFor(zone, name) : Stream.empty();
           case REDIRECTED -> Stream.empty();
         };
-    return names.filter(other -> other.isWithin(zone.apex()) && !other.equals(name)).toList();
+    return Stream.concat(names, ProvedVerdicts.links(verdict).stream())
+        .filter(other -> other.isWithin(zone.apex()) && !other.equals(name))
+        .toList();
   }
 
-  private static Name wildcardFor(Zone zone, Name absent) {
-    Name encloser = absent.parent();
-    while (!zone.exists(encloser)) {
-      encloser = encloser.parent();
-    }
-    return Name.fromWire(new ByteWriter().u8(1).u8('*').raw(encloser.wire()).toBytes());
+  /** None if the name exists. */
+  private static Stream<Name> wildcardFor(Zone zone, Name name) {
+    int at = zone.encloser(name.wire(), name.length(), new Node());
+    ByteWriter wildcard = new ByteWriter().u8(1).u8('*').raw(name.wire(), at, name.length() - at);
+    return at == 0 ? Stream.empty() : Stream.of(Name.fromWire(wildcard.toBytes()));
   }
 
   static Subscription subscription(Row row) {
