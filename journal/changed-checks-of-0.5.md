@@ -78,5 +78,6 @@ No seed, rate, count of faults or time limit of the simulation, the history chec
 
 ## Two allowances were taken back
 
-The record's operator no longer exports again, so a run stalls if it meets a stale export, which is now a known issue.
+The record's operator no longer exports again, so a run stalls if it meets a stale export.
+The export read the view that lookups show, while any gateway raises the alarm once it has applied the deed. It now waits for all that any gateway has applied. Delaying the alarm instead would not have covered `party list`, or `zone-awaited` at the taker.
 One move in four draws hiding, in place of one in two. `MOVING_ZONE_IS_NOT_DENIED` is therefore off in up to a quarter of the seeds with a move, as it was on c1116320. The price is half as many moves with hiding.

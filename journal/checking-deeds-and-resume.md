@@ -51,6 +51,7 @@ It costs one set and one map in the feeds' settings, and `--force` for the old c
 ## Where the manual misled
 
 - It had no steps for moving a part of a zone. If the suffix is no zone's apex, no alarm comes, and its names are refused everywhere until the new island adds a zone. None is denied.
+  That is now mended: the deed promises a zone at such a suffix, so its names miss under `zone-awaited`. It does not if zones below the suffix go with it and the zone above has no name there, since that would add a step to an ordinary move.
 - The changelog said to end a move from 0.4 with `zone add` and `zone remove`, which is the loss above.
 
 ## Not tried

@@ -9,6 +9,7 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.serve.http.Call;
+import interisland.zone.Zones;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,14 @@ record Orders(StateContext replica, Views views) {
   <T> T read(Supplier<T> reading) {
     return shown(
         replica.log().barrier().thenApplyAsync(_ -> reading.get(), replica.loop()), Call.PATIENCE);
+  }
+
+  /**
+   * The zones after all that any node has applied. Lookups may still be a little behind that,
+   * though an alarm already tells of it.
+   */
+  Zones appliedZones() {
+    return Call.await(views.readAtLeast(read(() -> views.latest().position()))).zones();
   }
 
   /** The state's refusals tell of it too, so they wait like its results. */

@@ -365,7 +365,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private Zone shownWhole(Name apex) {
-    Zone zone = Call.await(views.read()).zones().get(apex);
+    Zone zone = orders.appliedZones().get(apex);
     if (zone == null || !zone.whole()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
     }

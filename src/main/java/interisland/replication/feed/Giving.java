@@ -10,9 +10,11 @@ import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -92,6 +94,9 @@ record Giving(Context context, Registry registry) {
                 promises.put(apex, promise);
               }
             });
+    if (promises.get(suffix) == null && cutsZone(suffix, promises.isEmpty())) {
+      promises.put(suffix, Papers.Promise.partOfZoneAt(context.island()));
+    }
     List<Papers.Apex> apexes = new ArrayList<>();
     promises.forEach(
         (apex, promise) -> apexes.add(new Papers.Apex(apex, promise, ceiling(serials, apex))));
@@ -107,10 +112,28 @@ record Giving(Context context, Registry registry) {
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
   }
 
+  /**
+   * Whether the suffix takes names from a zone that stays here, so that they need a new one. Where
+   * no zone goes with it, the names that were denied count too.
+   */
+  private boolean cutsZone(Name suffix, boolean alone) {
+    Deeds deeds = registry.topology().deeds();
+    Zone above = context.editor().snapshot().enclosing(suffix);
+    return above != null
+        && above.whole()
+        && isCurrent(above)
+        && Objects.equals(deeds.of(above.apex()), deeds.of(suffix))
+        && (alone || requireNonNull(above.verdict(suffix)).kind() != Verdict.Kind.ABSENT);
+  }
+
+  private boolean isCurrent(Zone zone) {
+    return zone.info().origin().equals(context.island())
+        && !context.suffixes().isOutdated(zone.apex());
+  }
+
   private List<Zone> currentZones(Predicate<Name> goes) {
     return context.editor().snapshot().all().stream()
-        .filter(zone -> zone.info().origin().equals(context.island()))
-        .filter(zone -> goes.test(zone.apex()) && !context.suffixes().isOutdated(zone.apex()))
+        .filter(zone -> isCurrent(zone) && goes.test(zone.apex()))
         .toList();
   }
 

@@ -34,6 +34,15 @@ record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
     /** For a resolver's zone, or one whose records are not known. */
     static final Promise ANY = new Promise(new byte[0], Deed.NOBODY);
 
+    /** For names that were part of a zone which stays at that island. Any zone may take them. */
+    static Promise partOfZoneAt(String island) {
+      return new Promise(new byte[0], island);
+    }
+
+    boolean isPartOfZoneAt(String island) {
+      return isAny() && keeper.equals(island);
+    }
+
     boolean isAny() {
       return digest.length == 0;
     }

@@ -152,7 +152,8 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     if (apex.ceiling() != null) {
       serials.takeOver(name, apex.ceiling());
     }
-    if (promise != null) {
+    // Names that come back to the zone which they left need no other.
+    if (promise != null && !promise.isPartOfZoneAt(context.island())) {
       registry.tenures.await(name, promise);
     }
   }

@@ -11,7 +11,11 @@ import interisland.base.time.Scheduler;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.LocalReplica;
+import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
 import interisland.zone.ZoneTables;
+import interisland.zone.Zones;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -39,12 +43,54 @@ class OrdersTest {
     assertThatThrownBy(() -> read(refusing)).hasMessage("no majority");
   }
 
-  /** A call blocks its thread, so here its turn on the state loop comes at once. */
+  /** Another gateway has applied a move's deed, and has raised {@code zone-moved}. */
+  @Test
+  void anExportHasWhatAnotherNodeHasAppliedAndNoLookupShowsYet() {
+    LaggingViews views = new LaggingViews();
+
+    Zones exported = orders(views, () -> views.applied = views.frozen).appliedZones();
+
+    assertThat(exported).isSameAs(views.frozen.zones()).isNotSameAs(views.shown.zones());
+  }
+
   private int read(Supplier<Integer> reading) {
+    return orders(replica, () -> {}).read(reading);
+  }
+
+  private static final class LaggingViews implements Views {
+    final View shown = view(149);
+    final View frozen = view(151);
+    View applied = shown;
+
+    private static View view(long position) {
+      ZoneTables tables = new ZoneTables();
+      tables.setConfirmedAt("earth", position);
+      return new View(position, List.of(), tables.snapshot());
+    }
+
+    @Override
+    public CompletableFuture<View> readAtLeast(long position) {
+      return CompletableFuture.completedFuture(position > shown.position() ? frozen : shown);
+    }
+
+    @Override
+    public View latest() {
+      return applied;
+    }
+
+    @Override
+    public boolean mayAnswer() {
+      return true;
+    }
+  }
+
+  /** A call blocks its thread, so here its turn on the state loop comes at once. */
+  private static Orders orders(Views views, Runnable catchUp) {
     var node = new IslandState.Surroundings(new Immediate(), Runnable::run, () -> 5, new Alarms());
     var state =
-        new IslandState("earth", new MemoryStore(), new ZoneTables(), new Log(), node, _ -> {});
-    return new Orders(state, replica).read(reading);
+        new IslandState(
+            "earth", new MemoryStore(), new ZoneTables(), new Log(catchUp), node, _ -> {});
+    return new Orders(state, views);
   }
 
   private static final class Immediate implements Loop {
@@ -62,7 +108,7 @@ class OrdersTest {
     }
   }
 
-  private static final class Log implements ReplicatedLog {
+  private record Log(Runnable catchUp) implements ReplicatedLog {
     @Override
     public CompletableFuture<Object> propose(byte[] command) {
       throw new UnsupportedOperationException();
@@ -70,6 +116,7 @@ class OrdersTest {
 
     @Override
     public CompletableFuture<Long> barrier() {
+      catchUp.run();
       return CompletableFuture.completedFuture(0L);
     }
 

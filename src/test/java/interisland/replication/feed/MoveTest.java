@@ -131,6 +131,36 @@ class MoveTest {
     move.take(same ? List.of() : List.of(Step.EARTH_REMOVES)).finish();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"host1." + FARM, "absent." + FARM})
+  void aSuffixThatIsNoZonesApexIsAwaitedAndItsNamesMiss(String suffix) {
+    Move move = new Move(THROUGH_HUB);
+    move.sea.offer(suffix, "luna");
+    move.sea.run(130_000);
+
+    assertThat(move.luna.alarms()).singleElement().asString().contains("zone-awaited", suffix);
+    assertThat(move.sea.islands.values())
+        .map(each -> Lookup.answer(each.zones(), Name.of(suffix), Type.A, move.sea.now()).status())
+        .containsOnly(Answer.Status.MISS);
+
+    move.luna.replica.entry(() -> move.luna.create(suffix, 1, 1));
+    move.sea.awaitEqual(suffix, move.luna, move.earth, move.mars);
+    move.sea.run(2000);
+    assertThat(move.sea.islands.values()).allMatch(each -> each.alarms().isEmpty());
+  }
+
+  @Test
+  void ifThatSuffixComesBackItsNamesAreInTheirOldZoneAgain() {
+    Move move = new Move(THROUGH_HUB);
+    move.sea.offer(HOST.toString(), "luna");
+    move.sea.run(130_000);
+    move.sea.offer(HOST.toString(), "nobody");
+    move.sea.run(130_000);
+
+    assertThat(move.answer(move.mars).status()).isEqualTo(Answer.Status.OK);
+    move.settleOn(move.earth, move.luna);
+  }
+
   @Test
   void theDeedNamesTheLastVersion() {
     Move move = new Move(THROUGH_HUB);
