@@ -1,12 +1,10 @@
 package interisland.simulation;
 
-import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.node.gateway.Restoration.Renewed;
 import interisland.origin.serial.SerialGuard;
-import interisland.origin.update.Transaction;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -17,7 +15,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import org.xbill.DNS.Type;
 
 /**
  * Notes every serial that an island gives a zone of its own. A restore or a salvage must put each
@@ -33,6 +30,9 @@ final class GivenSerials {
 
     boolean superseding;
     boolean restored;
+
+    /** Whether a restore has put its zones at their ceilings, and no backup has raised those. */
+    boolean atCeilings;
 
     /** Whether the last backup may be of a branch that a rollback has lost. */
     boolean forked;
@@ -88,10 +88,15 @@ final class GivenSerials {
     of(site).superseding = true;
   }
 
+  void superseded(Site site) {
+    of(site).atCeilings = false;
+  }
+
   /** No copy can know what the lost branch did, but those of the new branch must hold. */
   void rolledBack(Site site) {
     of(site).given.clear();
     of(site).forked = true;
+    of(site).atCeilings = of(site).restored;
   }
 
   void backedUp(Site site) {
@@ -129,12 +134,11 @@ final class GivenSerials {
     lives.voidBefore = voids ? start : lives.voidBefore;
     lives.superseding = false;
     lives.restored = true;
+    lives.atCeilings = true;
   }
 
-  /** Only a jump, or an island that was restored or has jumped near it, may meet a ceiling. */
-  boolean mayRefuse(Site site, Refusal refusal, Transaction refused) {
-    return refusal.getMessage().contains("above its ceiling")
-        && (of(site).restored || refused.adds().stream().anyMatch(add -> add.type() == Type.SOA));
+  boolean isAtCeilings(Site site) {
+    return of(site).atCeilings;
   }
 
   private Lives of(Site site) {

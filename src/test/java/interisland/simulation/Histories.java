@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.xbill.DNS.Type;
 
 /**
  * Makes updates, and watches every node's ledger (P3, P4). The model learns only the order of the
@@ -32,12 +33,8 @@ final class Histories {
   /** Hears when a node has applied a transaction. */
   BiConsumer<Site, ZoneModel> applied = (_, _) -> {};
 
-  /** Judges a refusal that blames a ceiling. */
-  interface CeilingRule {
-    boolean test(Site site, Refusal refusal, Transaction refused);
-  }
-
-  CeilingRule mayMeetCeiling = (_, _, _) -> false;
+  /** Whether an island was restored, and has yet to supersede its backups. */
+  Predicate<Site> isAtCeilings = _ -> false;
 
   final Continuity.Notes continuity = new Continuity.Notes();
   long acknowledged;
@@ -72,6 +69,7 @@ final class Histories {
       batch.add(Workload.replacement(zone, -1, List.of()));
     }
     boolean mayRefuse = awaitsResume.test(machine.site);
+    boolean atCeiling = isAtCeilings.test(machine.site);
     referee.expect(
         machine,
         machine.gateway().updater().apply(batch),
@@ -85,7 +83,8 @@ final class Histories {
               refusal == null
                   || refusal.reason() == Refusal.Reason.UNAVAILABLE
                   || refusal.reason() == Refusal.Reason.DISK_FULL
-                  || mayMeetCeiling.test(machine.site, refusal, batch.get(result.count()))
+                  || (refusal.getMessage().contains("above its ceiling")
+                      && (atCeiling || isJump(batch.get(result.count()))))
                   || (mayRefuse && refusal.reason() == Refusal.Reason.CONFLICT)
                   || (result.count() == good && batch.size() > good),
               Invariant.PROGRESS,
@@ -209,5 +208,9 @@ final class Histories {
               + ", where the history has "
               + (version == null ? "none" : version.transaction + " as " + version));
     }
+  }
+
+  private static boolean isJump(Transaction transaction) {
+    return transaction.adds().stream().anyMatch(add -> add.type() == Type.SOA);
   }
 }

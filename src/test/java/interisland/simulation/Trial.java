@@ -69,7 +69,7 @@ final class Trial {
     requests = new Requests(world, layout.model, referee);
     faults = new Faults(this);
     givenSerials = new GivenSerials(referee);
-    histories.mayMeetCeiling = givenSerials::mayRefuse;
+    histories.isAtCeilings = givenSerials::isAtCeilings;
     operator = new Operator(this);
     resumption = new Resumption(this);
     this.seed = seed;
