@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -243,13 +244,22 @@ final class Move implements Story {
     if (export.isPresent()) {
       // `zone add` keeps the serial too, unless a later one may have been shown.
       zones.add(target, export.get(), !zones.hasRestored());
-    } else if (!awaited || zones.hasRestored()) {
+    } else if (takesAnyFile(taker) || zones.hasRestored()) {
       zones.require(
           target,
           apex,
           serial,
           zones.newAddress(www).toString(),
           zones.newAddress(wildcard).toString());
+    }
+  }
+
+  /** It does if no zone is awaited, or the suffix moved before it had a zone. */
+  private boolean takesAnyFile(Island taker) {
+    try {
+      return !taker.feeds().isPromised(apex, new byte[Sha256.BYTES], false);
+    } catch (Refusal _) {
+      return false;
     }
   }
 
