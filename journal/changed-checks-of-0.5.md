@@ -55,7 +55,7 @@ No seed, rate, count of faults or time limit of the simulation, the history chec
 | check | allowance | verdict |
 |---|---|---|
 | simulation, P5 and valid updates | excused from a restore until `resume` | Needed. `RESTORED_STAYS_SHUT` demands the miss then. |
-| simulation, valid updates | a refusal at a ceiling, for a jump or at a restored island | Wide: it lasts for the rest of the seed. `CeilingsTest` has the exact rule. |
+| simulation, valid updates | a refusal at a ceiling, for a jump or at a restored island | It first lasted for the rest of the seed. It now ends once `backup --supersede` has finished, and returns only with another restore or a rollback. `CeilingsTest` has the exact rule. |
 | simulation, `MOVING_ZONE_IS_NOT_DENIED` | off once the story has drawn an order to hide or publish | Wide: up to half of the seeds with a move, where it was up to a quarter. It could return once the zone is published and answered again. |
 | simulation, after a `Rollback` | only five invariants are judged | No loss, since the seed's earlier checks have all passed by then. |
 | history checker, with `--upgrade` | one more request for each held name, and the switch counts as a closed way | Needed, since links pause and names are asked for again. |

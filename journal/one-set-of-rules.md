@@ -57,14 +57,15 @@ The readers lose what was on its way, so each repairs itself in the converter.
 The fold removed the input that split the hub, but not the kind of fault. After a reload the feeds still look at everything once, and that is sound only if a second look changes nothing.
 So one seed in four of the simulation has a follower that reloads its state every 100 ms, and `EQUAL_STATE` compares it with its peers.
 
-## Old rows that are still read
+## The last readers of old rows
 
-A few shapes from before 0.4 can outlive the switch. Their readers stay, as no small step of the converter can replace them.
+Six shapes from before 0.4 seemed to need readers in the product. A second look found that most did not.
 
-| what | why it stays |
+| what | now |
 |---|---|
-| the time of the upgrade to format 2 (`Timekeeper`) | Every older stamp of a ticket or a held name would have to be rewritten. |
-| a local name in a resolver's zone (`OutsideCommand.Drop`) | Dropping it moves a serial, which no step may do. |
-| a resolver's zone that an old restore listed in the wrong epoch (`Listing.isMendedBy`) | The list is signed, and other islands hold it. |
-| a subscriber whose places are unknown (`FeedSubscriber`) | Only its next opening tells them. |
-| a node's note of its federation file (`Setting`), and an empty mark in `tickets/` | They lie outside the checkpoint. |
+| the time of the upgrade to format 2 | `EarlyStampsStep` raises each older stamp of an answered ticket or a held name to that time. Only an island that began in format 1 pays for the walk. |
+| a local name in a resolver's zone | `LocalNamesStep` drops it. That moves the serial by one, as the command did, which is no leap. |
+| a subscriber whose places are unknown | `PlacesStep` gives it a waiting cursor at sequence 0 in every zone, which keeps the same history. |
+| a resolver's zone that an old restore listed in the wrong epoch | The list is signed, so no step can edit it. But within one list's epoch, a number and an apex already name one history. So the epochs are no longer compared, and the exception went. One test stays, in `Replicas.isOfListedEpoch`: without it an order in a blackout would empty that replica. |
+| a node's note of its federation file | Deleted with no step. The last 0.4 rewrites the note at every start, and a restore writes a new one. |
+| an empty mark beside `tickets/` | It was never only an old shape. The switch deletes the mark, but a crash between making the file and writing it leaves an empty one today. |

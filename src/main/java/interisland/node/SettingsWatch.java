@@ -73,12 +73,6 @@ final class SettingsWatch {
     configured = Setting.allOf(config);
     Set<Setting> noted = SettingsFile.read(folder);
     settled = noted == null ? null : ZoneEdits.followMoves(noted, configured);
-    if (settled != null && settled.stream().anyMatch(Setting::isWholeFederation)) {
-      settled = new HashSet<>(settled);
-      settled.removeIf(Setting::isWholeFederation);
-      settled.addAll(withKey(configured, Setting.FEDERATION));
-      SettingsFile.save(folder, settled);
-    }
   }
 
   /** Call it on the state loop, once the gateway has joined its island. */

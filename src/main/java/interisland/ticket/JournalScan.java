@@ -37,7 +37,7 @@ final class JournalScan {
     ByteBuffer mark = contents(SideJournal.mark(disk));
     JournalScan scan = new JournalScan(countedOn);
     scan.read(List.of(contents(disk, 0), contents(disk, 1)));
-    // An earlier version's mark is empty.
+    // A crash or a full disk can leave a new mark empty.
     long marked = mark.limit() == Long.BYTES ? mark.getLong() : 0;
     if (scan.isSound() && marked != 0 && !scan.reaches(marked)) {
       scan.damage = "tickets/ is an older copy, or has lost its newest record";

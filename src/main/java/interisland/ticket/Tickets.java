@@ -492,8 +492,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       return new TicketCommand.Resolve();
     }
     long now = replica.clock().elapsed();
-    if (replica.mayExpire(KEEP_ANSWERED_MS)
-        && ticketStore().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
+    if (ticketStore().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
       return ticketStore().keepsAnswerBefore(expiresBefore(now))
           ? new TicketCommand.Expire()
           : turnover.closing();

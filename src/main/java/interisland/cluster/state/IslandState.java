@@ -385,11 +385,6 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
-  public boolean mayExpire(long spanMs) {
-    return timekeeper.hasCounted(spanMs);
-  }
-
-  @Override
   public ReplicatedLog log() {
     return log;
   }

@@ -37,12 +37,6 @@ public interface StateContext {
   long toleranceMs();
 
   /**
-   * Whether a leader may order the expiry of what is this old. Stamps from before format 2 are by
-   * the clock, which may have been wrong when elapsed time began, so they get the whole span anew.
-   */
-  boolean mayExpire(long spanMs);
-
-  /**
    * Has the entry being applied make a view even if it changes no zone, so that the read fence can
    * tell which nodes have applied it.
    */

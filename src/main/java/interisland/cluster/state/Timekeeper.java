@@ -37,7 +37,6 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   private static final String ALARM = "wrong-clock";
   private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
-  private static final byte[] UPGRADED_AT = Keyspace.CLOCK.key(2).toBytes();
   private static final byte[] TOLERANCE = Keyspace.CLOCK.key(4).toBytes();
   private static final int FIRST_REPORTS = 3;
   private static final long LOOK_MS = 500;
@@ -52,7 +51,6 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private final AtomicReference<AgreedTime.@Nullable Reading> inFlight = new AtomicReference<>();
   private final ClockPoll poll = new ClockPoll();
   private volatile @Nullable AgreedTime agreed;
-  private long upgradedAt = Long.MIN_VALUE;
   private long toleranceMs = AgreedTime.TOLERANCE_MS;
   private @Nullable Own own;
   private volatile @Nullable Own reporting;
@@ -122,11 +120,6 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /** As last reported. It depends on the speed of a lab's clock. */
   long toleranceMs() {
     return toleranceMs;
-  }
-
-  /** Whether so long has passed since the upgrade to format 2, if there was one. */
-  boolean hasCounted(long spanMs) {
-    return elapsed() - spanMs >= upgradedAt;
   }
 
   /** Any thread may call. It goes before each command, so that none is stamped with an old time. */
@@ -298,8 +291,6 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   @Override
   public void reload() {
-    byte[] upgraded = state.store().get(UPGRADED_AT);
-    upgradedAt = upgraded == null ? Long.MIN_VALUE : Cbor.decode(upgraded, Long.class);
     byte[] tolerance = state.store().get(TOLERANCE);
     toleranceMs = tolerance == null ? AgreedTime.TOLERANCE_MS : Cbor.decode(tolerance, Long.class);
     byte[] saved = state.store().get(KEY);

@@ -13,7 +13,6 @@ import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
-import interisland.zone.lookup.LocalZones;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -183,9 +182,6 @@ final class Fetcher {
     if (entry == null) {
       streaks.remove(name);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
-    }
-    if (LocalZones.covers(zone.apex, name)) {
-      return commit(new OutsideCommand.Drop(zone.apex, name), Agenda.Next.NEVER);
     }
     if (entry.abandoned()) {
       return commit(new OutsideCommand.Forgive(zone.apex, name), Agenda.Next.NEVER);

@@ -113,6 +113,12 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return standings;
   }
 
+  /** The names that a resolver's zone holds or is to fetch. None, if no resolver is there. */
+  public List<Name> namesAt(Name apex) {
+    OutsideZone zone = zones.get(apex);
+    return zone == null ? List.of() : List.copyOf(zone.names());
+  }
+
   /** Moves each serial past any that the island may have shown and forgotten. */
   @Override
   public void leap(int leap) {
@@ -372,7 +378,6 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
               });
       case OutsideCommand.Forgive(Name apex, Name name) ->
           change(apex, name, (zone, entry) -> zone.note(name, entry.abandoned() ? null : entry));
-      case OutsideCommand.Drop(Name apex, Name name) -> unused(apex, name);
       case OutsideCommand.Trim(Name apex) -> trim(apex);
       case OutsideCommand.Health health -> {
         troubles.put(health.apex(), zones.containsKey(health.apex()) ? health.trouble() : null);

@@ -45,9 +45,6 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** An abandoned name may be asked for again. */
   record Forgive(Name apex, Name name) implements OutsideCommand {}
 
-  /** Drops a name that is answered locally, and so must not be fetched. */
-  record Drop(Name apex, Name name) implements OutsideCommand {}
-
   /** Drops some of the names that must give way, as there are more than the limit. */
   record Trim(Name apex) implements OutsideCommand {}
 

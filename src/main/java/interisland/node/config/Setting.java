@@ -133,11 +133,6 @@ public record Setting(String key, String subject, String digest) {
     return MAY_LAG.contains(key);
   }
 
-  /** Version 0.3 noted the federation file as one item, which does not show what was edited. */
-  public boolean isWholeFederation() {
-    return key.equals(FEDERATION) && subject.equals("file");
-  }
-
   /** Says that an edit of it has no effect, and which orders have. */
   public String ignored() {
     String orders =

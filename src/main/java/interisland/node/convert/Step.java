@@ -6,7 +6,7 @@ import interisland.node.gateway.Island;
 /**
  * Converts one subject's data. Members convert apart and must end equal, so a step uses nothing but
  * the state: no clock, config or randomness, and not the order in which a zone lists its names. It
- * starts no epoch and moves no serial.
+ * starts no epoch and makes no serial leap.
  */
 interface Step {
   /** Rewrites an island's rows and zones, before any subject has loaded them. */

@@ -8,6 +8,7 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
+          new EarlyStampsStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //
           new StreamsStep(), //
@@ -17,6 +18,8 @@ final class Steps {
           new HidingStep(), //
           new DeedsStep(), //
           new TimelineStep(), //
+          new PlacesStep(), //
+          new LocalNamesStep(), //
           new VersionsStep(), //
           new RelayStep());
 

@@ -56,10 +56,6 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long notice;
 
-    /** Whether its places in the zones are unknown, until its opening is complete. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean placeless;
-
     /** See {@link Trail}. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;

@@ -169,7 +169,7 @@ final class Heartbeats {
     change.delisted().forEach(id -> sorted.gone.add(requireNonNull(feed.catalog.get(id))));
     for (Listing listing : change.listed()) {
       Listing old = feed.catalog.get(listing.id());
-      if (old != null && !newEpoch && goesOn(feed, old, listing)) {
+      if (old != null && !newEpoch && old.apex().equals(listing.apex())) {
         sorted.moved.add(listing);
         Holding holding = feed.holdings.get(old.id());
         if (holding != null) {
@@ -203,10 +203,6 @@ final class Heartbeats {
       served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
     }
     return sorted;
-  }
-
-  private boolean goesOn(Feed feed, Listing old, Listing listing) {
-    return old.sameHistory(listing) || old.isMendedBy(listing, feed.epoch());
   }
 
   /**

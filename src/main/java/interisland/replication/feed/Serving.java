@@ -117,7 +117,6 @@ final class Serving {
     FeedSubscriber.State state = new FeedSubscriber.State();
     state.session = session;
     state.patterns = open.patterns();
-    state.placeless = before != null && before.state.opening && before.state.placeless;
     state.epoch = open.epoch() == SignedHeartbeat.NO_EPOCH ? feed.epoch() : open.epoch();
     state.beat = open.epoch() == SignedHeartbeat.NO_EPOCH ? Cursor.NONE : open.beat();
     state.heardAt = context.replica().time();
@@ -368,11 +367,6 @@ final class Serving {
   void settle(Feed feed, List<FeedSubscriber> served, long id) {
     Zone zone = feed.held(id);
     if (zone == null) {
-      return;
-    }
-    if (served.stream().anyMatch(each -> each.state.opening && each.state.placeless)) {
-      // Its place is forgotten until its positions have come, so no history may go.
-      served.forEach(subscriber -> subscriber.due.add(id));
       return;
     }
     Name apex = zone.apex();

@@ -63,10 +63,7 @@ final class UsageReview {
         if (holding.isUseNews(now)) {
           used.add(holding.held());
         }
-      } else if (daily
-          && unusedMs > Holdings.IDLE_MS
-          && replica.mayExpire(Holdings.IDLE_MS)
-          && role == ReplicatedLog.Role.LEADER) {
+      } else if (daily && unusedMs > Holdings.IDLE_MS && role == ReplicatedLog.Role.LEADER) {
         idle.add(holding.held());
       }
     }

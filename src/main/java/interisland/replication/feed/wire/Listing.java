@@ -58,22 +58,6 @@ public record Listing(long id, Shape shape, long sequence, long confirmedAt) {
     return shape.apex();
   }
 
-  public boolean sameHistory(Listing other) {
-    return id == other.id && apex().equals(other.apex()) && shape.epoch() == other.shape.epoch();
-  }
-
-  /**
-   * Whether the other only puts this one's epoch right. A restore by an earlier version listed a
-   * resolver's zone in the epoch that it then left.
-   */
-  public boolean isMendedBy(Listing other, long listsEpoch) {
-    return id == other.id
-        && apex().equals(other.apex())
-        && !shape.whole()
-        && !other.shape.whole()
-        && other.shape.epoch() == listsEpoch;
-  }
-
   /** When this sequence was the newest by the origin's clock, given its heartbeat's time. */
   public long trueAt(long beatTime) {
     return confirmedAt == ZoneInfo.WITH_ORIGIN ? beatTime : Math.min(confirmedAt, beatTime);
