@@ -80,4 +80,4 @@ Reading those would need every old layout, and would say nothing to an island be
 ## Not tried
 
 Kills of gateways during the switch, which `SwitchKillsIT` covers. A prelude that passes through a hub after a rollback. A replica whose own clock was ahead and is set right, beside an origin whose clock is ahead:
-by the code, `Timeliness` could then keep a bound that is too late, by at most the light time.
+by the code, `Timeliness` could then keep a bound that is too late, by at most the light time. [It was tried later](ages-without-clocks.md#three-holes-in-the-first-version), and the error was hours.
