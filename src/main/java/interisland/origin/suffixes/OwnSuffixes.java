@@ -123,7 +123,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** Whether the own zone with this apex must miss. */
   public boolean bars(Name apex) {
-    return apex.equals(Overrides.APEX) && ownZone(apex) == null
+    return (apex.equals(Overrides.APEX) && ownZone(apex) == null)
         ? state.paused
         : awaitsResume(apex) || outdated.contains(apex);
   }
