@@ -60,6 +60,11 @@ Sending our elapsed time beside our mission time is exact, but costs 6 more byte
 
 The simulation's invariant allowed 30 s. It now allows 1 s, for the commit by which gateways' counts differ.
 
+That found a fourth hole, in seeds 237 and 562 of 600: elapsed time *can* run fast. A restarted gateway counts on from the last report, so it lags, and the count leaps when a peer's takes over. Both seeds dated a heartbeat 2 s of real time too late.
+`Stopwatch` now leaves out each leap of elapsed time that mission time did not share. A stalled commit looks the same, and makes ages read too high by its length for a round trip.
+That alone mended neither seed. We had taken a leap and a step for independent, but a step makes every gateway report, which is just when a lagging leader catches up. So a command carries its process's own count, which no report moves.
+Counting only within one process would be exact, but a change of leader in a blackout would then lose days. What remains needs a change of leader and a forward step of the clocks between the same two messages, and is the smaller of the two.
+
 ## What it costs
 
 - About 16 bytes on each heartbeat and reply, and 6 on each acknowledgement, request and control message. These are counted from the layout.

@@ -86,6 +86,12 @@ public final class IslandClock implements MissionClock {
   }
 
   @Override
+  public long ownElapsed() {
+    Anchor known = anchor;
+    return known == null ? elapsed() : machine.elapsed() + known.lead;
+  }
+
+  @Override
   public double speed() {
     return machine.speed();
   }

@@ -25,4 +25,9 @@ public interface MissionClock {
   default long during(long real) {
     return (long) ((double) real * speed());
   }
+
+  /** The elapsed time by this process's own count, which no peer's later count moves. */
+  default long ownElapsed() {
+    return elapsed();
+  }
 }

@@ -181,7 +181,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
       if (subject.commands().isInstance(command)) {
         return new ByteWriter()
             .u8(subject.keyspace().code())
-            .u64(clock().elapsed())
+            .u64(clock().ownElapsed())
             .raw(Cbor.encode(command))
             .toBytes();
       }

@@ -116,9 +116,10 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
    */
   long refine(long counted) {
     AgreedTime known = agreed;
-    return known == null
-        ? state.time()
-        : Math.clamp(counted, known.elapsed(), known.elapsed() + toleranceMs);
+    if (known == null) {
+      return state.time();
+    }
+    return Math.abs(counted - known.elapsed()) > toleranceMs ? known.elapsed() : counted;
   }
 
   /** As last reported. It depends on the speed of a lab's clock. */

@@ -52,7 +52,7 @@ final class Timeliness {
   }
 
   void heard(long theirTime, StateContext replica) {
-    heard = new Pair(theirTime, replica.preciseElapsed());
+    heard = new Pair(theirTime, Stopwatch.read(replica));
   }
 
   /** Both islands are being founded now, and elapsed time begins as mission time. */
@@ -61,7 +61,7 @@ final class Timeliness {
   }
 
   Echo echo(StateContext replica) {
-    long now = replica.preciseElapsed();
+    long now = Stopwatch.read(replica);
     return heard == null
         ? new Echo(now, 0, 0)
         : new Echo(now, heard.time, Math.max(0, now - heard.elapsed));
