@@ -152,17 +152,7 @@ final class Faults {
               site,
               () -> site.lan.cut(machine.member.address(), workload.pick(site.members()).address()),
               site.lan::heal);
-      case ISOLATION ->
-          disturb(
-              site,
-              () ->
-                  site.members()
-                      .forEach(
-                          other -> {
-                            site.lan.cut(machine.member.address(), other.address());
-                            site.lan.cut(other.address(), machine.member.address());
-                          }),
-              site.lan::heal);
+      case ISOLATION -> disturb(site, () -> site.isolate(machine), site.lan::heal);
       case NOISY_NETWORK ->
           disturb(
               site,

@@ -83,6 +83,13 @@ final class Hosts {
   }
 
   private void askLocal(Machine machine) {
+    askLocal(machine, () -> availability.obliges(machine));
+  }
+
+  /**
+   * Asks for one of the island's own names, which a machine that is obliged must answer in time.
+   */
+  void askLocal(Machine machine, BooleanSupplier obliged) {
     Question question = new Question(workload.host(workload.pick(own).apex), Type.A, false);
     List<Reply> got = new ArrayList<>();
     boolean mayMiss = awaitsResume.getAsBoolean();
@@ -90,7 +97,7 @@ final class Hosts {
     site.world.outside.schedule(
         Availability.DEADLINE_MS,
         () -> {
-          if (availability.obliges(machine)) {
+          if (obliged.getAsBoolean()) {
             timed++;
             referee.require(
                 !got.isEmpty() && (mayMiss || got.getFirst().status() != Answer.Status.MISS),

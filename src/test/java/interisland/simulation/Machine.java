@@ -31,6 +31,7 @@ public final class Machine {
 
   // Their places among the loops that start() makes.
   private static final int STATE_THREAD = 1;
+  private static final int FENCE_THREAD = 2;
   private static final int LINK_THREAD = 3;
 
   private record Running(Life life, Gateway gateway, Alarms alarms, Loop fence, Loop link) {}
@@ -145,6 +146,11 @@ public final class Machine {
   void stallState() {
     paused = true;
     life().threads().get(STATE_THREAD).pause();
+  }
+
+  void stallFence() {
+    paused = true;
+    life().threads().get(FENCE_THREAD).pause();
   }
 
   void stallLink() {

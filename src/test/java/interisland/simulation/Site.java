@@ -156,6 +156,14 @@ public final class Site {
     return machines.stream().map(machine -> machine.member).toList();
   }
 
+  /** Cuts a machine off from all the others, until the network heals. */
+  void isolate(Machine machine) {
+    for (Member other : members()) {
+      lan.cut(machine.member.address(), other.address());
+      lan.cut(other.address(), machine.member.address());
+    }
+  }
+
   /** Sets the share of messages that the island's network loses, and that come again late. */
   void setNoise(double loss, double late, long lateMs) {
     lan.setLoss(loss);

@@ -35,7 +35,7 @@ final class Trial {
 
   /**
    * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
-   * Absence}, and two to a {@link Shuffle}.
+   * Absence}, two to a {@link Shuffle}, and two to {@link Turns}.
    */
   private static final int EXTREMES_EVERY = 25;
 
@@ -153,6 +153,7 @@ final class Trial {
         case 11, 12 -> freshness.playFastClocks();
         case 8, 9, 10 -> new Absence(this).play();
         case 13, 14 -> new Shuffle(this, sideZones).play();
+        case 15, 16 -> new Turns(this).play();
         default -> {}
       }
       new Convergence(this).await(() -> {});

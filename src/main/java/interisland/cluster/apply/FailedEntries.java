@@ -56,6 +56,7 @@ public final class FailedEntries {
   private final Runnable overruled;
   private final Map<Long, Case> cases = new HashMap<>();
   private long perhapsApplied;
+  private volatile long perhapsShown;
   private long lastSkipped;
 
   /** {@code overruled} is told if the island skipped an entry that this node had applied. */
@@ -65,6 +66,11 @@ public final class FailedEntries {
     this.environment = environment;
     this.toLog = toLog;
     this.overruled = overruled;
+  }
+
+  /** This node has let a peer show the entries through a position. Any thread may call, once. */
+  public void keepThrough(long position) {
+    perhapsShown = position;
   }
 
   void follow(LogStore log) {
@@ -84,7 +90,8 @@ public final class FailedEntries {
           cause);
     }
     LOG.error("log entry {} failed", position, cause);
-    cases.put(position, new Case(position, cause.toString(), position > perhapsApplied, nanos()));
+    boolean mayGiveUp = position > Math.max(perhapsApplied, perhapsShown);
+    cases.put(position, new Case(position, cause.toString(), mayGiveUp, nanos()));
   }
 
   /** What to do with the next entry. After WAIT, ask again soon. */

@@ -124,6 +124,11 @@ public final class Proposer {
     return result;
   }
 
+  /** Commits an entry that changes nothing, and gives its position. Any thread may call. */
+  public CompletableFuture<Long> barrier() {
+    return submit(new Item(Item.Kind.BARRIER, new byte[0])).thenApply(Long.class::cast);
+  }
+
   /** A future that fails on the state loop. Any thread may call. */
   public CompletableFuture<Object> refuse(Refusal why) {
     CompletableFuture<Object> result = new CompletableFuture<>();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -42,6 +43,10 @@ public final class Fence implements Views {
   private volatile long beats;
   private volatile Consumer<List<PassedQuery>> answerer =
       queries -> queries.forEach(PassedQuery::fail);
+
+  // Guarded by this.
+  private byte[] secret = {};
+  private String founding = "";
 
   // The loop owns these.
   private final FenceCodec wire;
@@ -87,17 +92,46 @@ public final class Fence implements Views {
     register.withhold(through);
   }
 
-  /**
-   * Lets the node count in rounds and answer, with the last view published as its floor. Call it on
-   * the state loop once a Raft read, begun after this process started, has ended. Call it again to
-   * change the secret.
-   *
-   * @param secret known to the island's nodes alone
-   * @param founding differs between any two histories of log positions that share the secret
-   */
-  public void join(byte[] secret, String founding) {
-    register.join(
+  /** Sets or changes the secret that the island's nodes alone know. Call it before any floor. */
+  public synchronized void useSecret(byte[] next) {
+    secret = next;
+    register.useKey(
         Sha256.newHmac(secret).doFinal(("fence 2 " + founding).getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /**
+   * The floor for a peer that has started again. Call it once a Raft read, begun after that peer
+   * asked, has ended. Empty if this node's views are in doubt.
+   */
+  public OptionalLong floorForPeer() {
+    View view = register.latest();
+    return register.isWithheld(view) ? OptionalLong.empty() : OptionalLong.of(view.position());
+  }
+
+  /**
+   * Lets a node that has no view yet count in its peers' rounds, and pass its queries to them.
+   *
+   * @param founding differs between any two histories of log positions that share the secret
+   * @param floor a peer's {@link #floorForPeer}, which this process asked for
+   */
+  public void count(String founding, long floor, List<Member> voters) {
+    enter(founding, () -> register.count(floor, voters));
+  }
+
+  /**
+   * Lets the node count in rounds and answer, with the last view published as its least floor. Call
+   * it on the state loop once a Raft read, begun after this process started, has ended.
+   *
+   * @param founding as for {@link #count}
+   */
+  public void join(String founding) {
+    enter(founding, register::join);
+  }
+
+  private synchronized void enter(String history, Runnable step) {
+    founding = history;
+    useSecret(secret);
+    step.run();
     loop.execute(() -> register.peers().forEach(this::ping));
   }
 
@@ -112,7 +146,7 @@ public final class Fence implements Views {
    * @return the reply to send to where it came from, if any
    */
   public byte @Nullable [] receive(byte[] datagram) {
-    FenceMessage message = register.offer() == null ? null : receivingWire.read(datagram);
+    FenceMessage message = register.counts() ? receivingWire.read(datagram) : null;
     if (message == null) {
       return null;
     }
@@ -161,14 +195,21 @@ public final class Fence implements Views {
     return voterReads.submit(0, false).thenApply(view -> view.orElseThrow().voters());
   }
 
-  /** As {@link #read}, but empty if the node is left behind: then {@link #pass} the query. */
+  /** As {@link #read}, but empty if the node lacks the view: then {@link #pass} the query. */
   public CompletableFuture<Optional<View>> readPromptly() {
-    if (!mayAnswer()) {
-      return CompletableFuture.failedFuture(Reads.noMajority());
-    }
-    return register.leftBehind(loop.nanos())
+    return passesAll() || (register.mayAnswer() && register.leftBehind(loop.nanos()))
         ? CompletableFuture.completedFuture(Optional.empty())
         : reads.submit(0, true);
+  }
+
+  /** Whether the node has no view yet, and should {@link #pass} each query that it would refuse. */
+  public boolean passesAll() {
+    return register.passesAll();
+  }
+
+  /** Whether a peer is likely to answer the queries for which this node lacks the view. */
+  public boolean mayPass() {
+    return register.mayAnswer() || passesAll();
   }
 
   /** Has a peer answer queries. Those that none answers soon fail. */
@@ -192,8 +233,8 @@ public final class Fence implements Views {
   }
 
   /**
-   * Not before a node has once caught up, as passing its queries on would take the CPU that it
-   * needs for that. It counts in rounds meanwhile, and serves the reads that can wait.
+   * Not before a node has once caught up, as the island has no spare until then. It counts in
+   * rounds meanwhile, passes queries on, and serves the reads that can wait.
    */
   @Override
   public boolean mayAnswer() {
@@ -256,8 +297,7 @@ public final class Fence implements Views {
 
   @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
   private void beat() {
-    Register.Offer offer = register.offer();
-    if (offer == null) {
+    if (!register.counts()) {
       return;
     }
     beats++;
@@ -266,7 +306,8 @@ public final class Fence implements Views {
         ping(peer);
       }
     }
-    if (offer.quorum().spansChange()) {
+    Register.Offer offer = register.offer();
+    if (offer != null && offer.quorum().spansChange()) {
       readVoters(); // seals the change while the old members are still there
     }
     reads.expire(false);

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
-/** Writes, authenticates and reads the messages of a node that has joined. One thread owns each. */
+/** Writes, authenticates and reads the messages of a node that counts. One thread owns each. */
 final class FenceCodec {
   private static final byte VERSION = 1;
   private static final int HEADER_BYTES = 2 + 6 * Long.BYTES;

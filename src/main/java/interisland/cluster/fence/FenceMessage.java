@@ -7,7 +7,7 @@ package interisland.cluster.fence;
  * @param channel chosen at random by the asker each time that it starts; a reply echoes it
  * @param number counts the asker's requests on that channel; a reply echoes it
  * @param position in a probe, the view's position; in a floor, the floor
- * @param built the position of the sender's newest view
+ * @param built the position of the sender's newest view, or {@link #NO_VIEW}
  * @param sealed see {@link Register#sealed}
  */
 record FenceMessage(
@@ -20,6 +20,9 @@ record FenceMessage(
     long sealed,
     byte[] body) {
   static final byte[] NO_BODY = {};
+
+  /** What a node has built until it has joined. It is below every position. */
+  static final long NO_VIEW = -1;
 
   /** What a message asks or tells. */
   enum Kind {

@@ -16,6 +16,9 @@ final class FencePeer {
   /** The newest position that it has said it built. Written under the register's lock. */
   volatile long built;
 
+  /** False while its last message says that it has started again, and has only a floor. */
+  volatile boolean hasView = true;
+
   /** The beat in which it was last pinged out of turn. The fence loop owns it. */
   long greetedAt = -1;
 
@@ -33,6 +36,10 @@ final class FencePeer {
 
   boolean responsive() {
     return quietBeats.get() < SILENT_AFTER_BEATS;
+  }
+
+  boolean takesQueries() {
+    return hasView && responsive();
   }
 
   void replied() {

@@ -12,7 +12,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Queries that this node, left behind, has passed to a peer. The fence loop owns it.
+ * Queries that this node, left behind or without a view, has passed to a peer. The fence loop owns
+ * it.
  *
  * <p>A peer that is short of CPU is sent no more than it answers, and the rest are refused at once.
  * Otherwise its queue would grow until every answer came too late to be used.
@@ -86,7 +87,7 @@ final class Passing {
       return;
     }
     for (FencePeer peer : register.peers()) {
-      if (!peer.equals(first) && peer.responsive() && peer.built > built) {
+      if (!peer.equals(first) && peer.takesQueries() && peer.built > built) {
         sent.forEach(item -> queries.add(peer, channel, item));
       }
     }
@@ -103,7 +104,7 @@ final class Passing {
   /** The peer that answered last, as the one that is furthest ahead may have died. */
   private Optional<FencePeer> choose(long built) {
     return register.peers().stream()
-        .filter(FencePeer::responsive)
+        .filter(FencePeer::takesQueries)
         .max(
             Comparator.comparing((FencePeer peer) -> peer.id == lastAnswerer && peer.built > built)
                 .thenComparingLong(peer -> peer.built));

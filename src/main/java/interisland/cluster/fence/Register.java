@@ -62,6 +62,7 @@ final class Register {
   private volatile @Nullable Offer offer;
   private volatile List<FencePeer> peers = List.of();
   private volatile byte[] key = {};
+  private volatile boolean counts;
   private volatile long floor;
   private volatile long withheldThrough = -1;
   private volatile long awaited;
@@ -101,19 +102,34 @@ final class Register {
     moved.run();
   }
 
-  synchronized void join(byte[] islandKey) {
-    View view = latest();
+  void useKey(byte[] islandKey) {
     key = islandKey;
-    if (offer != null) {
-      raise(view.position());
-      return;
+  }
+
+  /** From now on the node replies to its peers' rounds, with this floor or a higher one. */
+  synchronized void count(long firstFloor, List<Member> voters) {
+    raise(firstFloor);
+    if (!counts) {
+      voters.stream()
+          .filter(member -> !member.name().equals(self))
+          .forEach(member -> peer(member).giveUp());
+      counts = true;
     }
-    floor = view.position();
-    sealed = view.position();
-    views.put(view.position(), view);
-    Quorum quorum = new Quorum(self, view.voters(), List.of(), this::peer);
-    peers.forEach(FencePeer::giveUp);
-    offer = new Offer(view, quorum);
+  }
+
+  /**
+   * From now on the node also has rounds of its own, which offer the newest view or a later one.
+   */
+  synchronized void join() {
+    View view = latest();
+    count(view.position(), view.voters());
+    if (offer == null) {
+      sealed = Math.max(sealed, view.position());
+      views.put(view.position(), view);
+      peers = peers.stream().filter(peer -> isVoter(view, peer)).toList();
+      offer = new Offer(view, new Quorum(self, view.voters(), List.of(), this::peer));
+      reconsider();
+    }
   }
 
   /** Raises the floor to at least a position, and returns the floor. */
@@ -161,6 +177,9 @@ final class Register {
     seal(message.sealed());
     for (FencePeer peer : peers) {
       if (peer.id == message.sender()) {
+        if (peer.hasView == (message.built() == FenceMessage.NO_VIEW)) {
+          peer.hasView = message.built() != FenceMessage.NO_VIEW;
+        }
         if (message.built() > peer.built) {
           synchronized (this) {
             peer.built = Math.max(peer.built, message.built());
@@ -252,6 +271,11 @@ final class Register {
     return added;
   }
 
+  /** Whether the node has a floor. */
+  boolean counts() {
+    return counts;
+  }
+
   /** Null until the node has joined. */
   @Nullable Offer offer() {
     return offer;
@@ -265,8 +289,9 @@ final class Register {
     return view;
   }
 
+  /** The newest view's position. Those that a node passes on its way back do not count. */
   long built() {
-    return latest().position();
+    return offer == null ? FenceMessage.NO_VIEW : latest().position();
   }
 
   /** A position up to which each replaced membership has been shut out by its nodes' floors. */
@@ -284,9 +309,19 @@ final class Register {
 
   boolean mayAnswer() {
     Offer current = offer;
-    return current != null
-        && current.view().position() > withheldThrough
-        && current.quorum().withinReach();
+    return current != null && !isWithheld(current.view()) && current.quorum().withinReach();
+  }
+
+  /** Whether the node has a floor and no view yet, and a peer could answer its queries. */
+  boolean passesAll() {
+    return offer == null
+        && counts
+        && withheldThrough != Long.MAX_VALUE
+        && peers.stream().anyMatch(FencePeer::takesQueries);
+  }
+
+  boolean isWithheld(View view) {
+    return view.position() <= withheldThrough;
   }
 
   /** Whether a round could end, even if its view is withheld. */

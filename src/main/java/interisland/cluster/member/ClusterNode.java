@@ -24,7 +24,6 @@ import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.SideJournal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +44,7 @@ public final class ClusterNode implements ReplicatedLog {
   private final long seed;
   private volatile @Nullable Participant participant;
   private SideJournal sideJournal = SideJournal.NONE;
-  private LongConsumer withholder = _ -> {};
-  private Runnable stranded = () -> {};
+  private Readers readers = Readers.NONE;
 
   /**
    * Builds a node that is not yet started.
@@ -136,8 +134,8 @@ public final class ClusterNode implements ReplicatedLog {
                     listener),
             shownVoters,
             sideJournal,
-            withholder,
-            stranded,
+            readers,
+            failures::keepThrough,
             seed);
     participant = created;
     environment.raft().execute(created::start);
@@ -156,21 +154,9 @@ public final class ClusterNode implements ReplicatedLog {
     sideJournal = journal;
   }
 
-  /**
-   * Call it before the start. Once this node's state is found to be wrong, or its zones are in
-   * doubt, the listener hears on the state loop through which position its views must not be shown.
-   * Each call replaces the last.
-   */
-  public void onAstray(LongConsumer listener) {
-    withholder = listener;
-  }
-
-  /**
-   * Call it before the start. The listener runs on the state loop, again and again, while this node
-   * has applied all that it has and the island goes on under a leader whom it cannot hear or reach.
-   */
-  public void onCutOff(Runnable listener) {
-    stranded = listener;
+  /** Call it before the start. */
+  public void serve(Readers fence) {
+    readers = fence;
   }
 
   @Override

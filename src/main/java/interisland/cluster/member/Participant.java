@@ -84,8 +84,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final DataFolder data;
   private final Proposer proposer;
   private final SideJournal sideJournal;
-  private final LongConsumer withholder;
-  private final Runnable stranded;
+  private final Readers readers;
+  private final FloorExchange floors;
   private final Applier applier;
   private final Provenance provenance;
   private final Dissent dissent = new Dissent(this::withhold);
@@ -140,8 +140,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       BiFunction<Comparer, Applier.Listener, Applier> applier,
       Supplier<CompletableFuture<List<Member>>> shownVoters,
       SideJournal sideJournal,
-      LongConsumer withholder,
-      Runnable stranded,
+      Readers readers,
+      LongConsumer keepThrough,
       long seed) {
     this.self = self;
     this.environment = environment;
@@ -149,11 +149,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     this.data = data;
     this.proposer = proposer;
     this.sideJournal = sideJournal;
-    this.withholder = withholder;
-    this.stranded = stranded;
+    this.readers = readers;
     random = new SplittableRandom(seed);
     clock = new RaftClock(environment.raft());
     peers = new Peers(self, seeds, environment);
+    floors = new FloorExchange(self, peers, proposer, readers, keepThrough, random.nextLong());
     checkpoints = new CheckpointStore(data, environment);
     sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
     changes =
@@ -262,15 +262,15 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private CompletableFuture<PinnedCheckpoint> pinNew() {
     return proposer
-        .submit(new Operation.Item(Operation.Item.Kind.BARRIER, new byte[0]))
+        .barrier()
         .whenCompleteAsync((_, _) -> {}, environment.raft())
         .thenCompose(
             position -> {
               if (condition != Condition.RUNNING) {
                 throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log");
               }
-              applier.requestCheckpoint((Long) position);
-              return checkpoints.pinAtLeast((Long) position);
+              applier.requestCheckpoint(position);
+              return checkpoints.pinAtLeast(position);
             });
   }
 
@@ -299,6 +299,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     RaftDriver driver = requireNonNull(raft);
     appliedByMajority = driver.appliedByMajority();
     applier.commit(driver.committed());
+    floors.takeIfDue(driver);
     if (driver.term() != term || !Objects.equals(driver.leader(), leader)) {
       term = driver.term();
       leader = driver.leader();
@@ -310,6 +311,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
           environment.raft().execute(() -> guarded(this::endVouching));
         }
         environment.state().execute(proposer::resend);
+        floors.ask(driver);
         applier.onReturn(Return::askAgain);
       }
       report();
@@ -330,7 +332,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
             () -> {
               if (proposer.isCurrent() && applier.applied() >= applier.committed()) {
                 proposer.giveUp("this node is cut off from its island's leader; try another");
-                stranded.run();
+                readers.strand();
               }
             });
   }
@@ -362,7 +364,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void withhold() {
     boolean all = astray != null || dissent.coversZones();
-    environment.state().execute(() -> withholder.accept(all ? Long.MAX_VALUE : wrongThrough));
+    environment.state().execute(() -> readers.withhold(all ? Long.MAX_VALUE : wrongThrough));
   }
 
   private void reapply() {
@@ -474,6 +476,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
     if (objections != null) {
       objections.look(environment.raft().nanos());
+    }
+    if (raft != null) {
+      floors.ask(raft);
     }
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
@@ -709,6 +714,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
       case PeerMessage.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.WantFloor want -> floors.asked(from, want);
+      case PeerMessage.GivenFloor floor -> floors.received(floor, driver);
       case PeerMessage.WantEffects want -> peers.send(from, answer(want));
       case PeerMessage.EffectFrames(long after, byte[] frames) -> {
         if (frames.length > 0 && applier.isReturning()) {

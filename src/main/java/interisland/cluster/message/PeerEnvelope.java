@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Members;
@@ -46,6 +47,9 @@ public record PeerEnvelope(
           case PeerMessage.EffectFrames some ->
               out.u8('f').varint(some.after()).sized(some.frames());
           case PeerMessage.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
+          case PeerMessage.WantFloor want -> out.u8('w').u64(want.nonce());
+          case PeerMessage.GivenFloor(long nonce, long read, Floor floor) ->
+              out.u8('v').u64(nonce).varint(read).u64(floor.epoch()).varint(floor.position());
           case PeerMessage.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
           case PeerMessage.Offer offer ->
               out.u8('O').u64(offer.transfer()).sized(offer.manifest().encode());
@@ -104,6 +108,9 @@ public record PeerEnvelope(
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
       case 'S' -> new PeerMessage.Shortcut(in.varint());
+      case 'w' -> new PeerMessage.WantFloor(in.u64());
+      case 'v' ->
+          new PeerMessage.GivenFloor(in.u64(), in.varint(), new Floor(in.u64(), in.varint()));
       case 'F' -> new PeerMessage.Fetch(in.u64(), in.u8() != 0);
       case 'O' -> new PeerMessage.Offer(in.u64(), Manifest.decode(in.sized()));
       case 'D' -> read(in);

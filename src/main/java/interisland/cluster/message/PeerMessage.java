@@ -3,6 +3,7 @@ package interisland.cluster.message;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
@@ -57,6 +58,12 @@ public sealed interface PeerMessage {
 
   /** Fetching the leader's checkpoint would be quicker than redoing the effects up to it. */
   record Shortcut(long checkpoint) implements PeerMessage {}
+
+  /** A node that has started asks for a floor. The nonce is new at each start. */
+  record WantFloor(long nonce) implements PeerMessage {}
+
+  /** The sender's floor once it had applied {@code read}, an entry that it proposed when asked. */
+  record GivenFloor(long nonce, long read, Floor floor) implements PeerMessage {}
 
   /** Asks for a checkpoint; if {@code fresh}, one past an entry committed after this request. */
   record Fetch(long transfer, boolean fresh) implements PeerMessage {}

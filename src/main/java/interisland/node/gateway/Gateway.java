@@ -35,7 +35,6 @@ import interisland.ticket.TicketReader;
 import interisland.zone.ZoneTables;
 import java.security.SecureRandom;
 import java.time.Clock;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +74,7 @@ public final class Gateway {
   private final ClusterNode cluster;
   private final Transfers transfers;
   private final Fence fence;
+  private final FencedReaders readers;
   private final Island island;
   private final Updater updater;
   private final Journal journal;
@@ -83,16 +83,12 @@ public final class Gateway {
   private final RequestDispatcher answerer;
   private final Refresher refresher;
 
-  /** The state loop owns it. */
-  private byte[] secret;
-
   public Gateway(
       Identity identity, Environment machine, Ports ports, CheckpointPolicy checkpoints) {
     this.identity = identity;
     IslandClock clock = new IslandClock(machine.clock(), machine.state());
     environment = machine.withClock(clock);
     this.ports = ports;
-    secret = identity.secret();
     cluster = new ClusterNode(identity.self(), identity.seeds(), environment, checkpoints);
     fence = new Fence(identity.self().name(), ports.fenceLoop(), ports.fenceNetwork(), fork());
     var borrowed =
@@ -119,9 +115,10 @@ public final class Gateway {
     journal = new Journal(island.tickets(), state::view, journalPorts);
     desk = new BatchingIssuer(island.tickets(), journal, fence);
     cluster.countOn(new SideJournal(island.tickets()::drainJournals, journal::damage));
-    cluster.onAstray(fence::withhold);
-    cluster.onCutOff(fence::strand);
-    island.tickets().useSecret(secret);
+    readers = new FencedReaders(fence, state);
+    cluster.serve(readers);
+    fence.useSecret(identity.secret());
+    island.tickets().useSecret(identity.secret());
     counter = new TicketReader(island.tickets(), fence);
     transfers =
         new Transfers(
@@ -170,7 +167,7 @@ public final class Gateway {
                     .state()
                     .execute(
                         () -> {
-                          state.timekeeper().whenSure(this::joinFence);
+                          state.timekeeper().whenSure(readers::join);
                           state.start();
                           island.partials().start();
                           new CeilingWatch(island.ceilings(), identity.self().name()).start();
@@ -182,17 +179,8 @@ public final class Gateway {
    * its new tickets. Any thread may call.
    */
   public void useSecret(byte[] next) {
-    environment
-        .state()
-        .execute(
-            () -> {
-              boolean changed = !Arrays.equals(secret, next);
-              secret = next;
-              island.tickets().useSecret(next);
-              if (changed && cluster.joined().isDone()) {
-                joinFence();
-              }
-            });
+    fence.useSecret(next);
+    environment.state().execute(() -> island.tickets().useSecret(next));
   }
 
   /** The voters that both the fence and the tickets' journals count; none while they differ. */
@@ -200,10 +188,6 @@ public final class Gateway {
     return fence
         .readVoters()
         .thenApply(voters -> island.tickets().journalsFollow(voters) ? voters : List.of());
-  }
-
-  private void joinFence() {
-    fence.join(secret, identity.island() + " " + island.state().epoch());
   }
 
   /** Lets the gateway reach the primaries, secondaries and resolvers that its operator names. */

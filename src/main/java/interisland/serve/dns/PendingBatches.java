@@ -25,6 +25,7 @@ final class PendingBatches<B> {
   }
 
   final Rounds rounds;
+  private final Fence fence;
   private final Exit<B> exit;
   private final Deque<B> begun = new ArrayDeque<>();
 
@@ -33,6 +34,7 @@ final class PendingBatches<B> {
 
   PendingBatches(Fence fence, FenceNetwork socket, Exit<B> exit) {
     this.rounds = fence.newRounds(socket, this::settle);
+    this.fence = fence;
     this.exit = exit;
   }
 
@@ -58,7 +60,8 @@ final class PendingBatches<B> {
   void release(long now) {
     rounds.tick(now);
     for (int i = 0; i < settled.size(); i++) {
-      exit.leave(begun.remove(), settled.get(i), false);
+      View view = settled.get(i);
+      exit.leave(begun.remove(), view, view == null && fence.passesAll());
     }
     settled.clear();
     if (!begun.isEmpty() && rounds.leftBehind(now)) {

@@ -169,8 +169,7 @@ final class UdpWorker {
     DatagramBatch batch = taken.batch();
     try {
       int lookups = sort(batch);
-      answer(
-          batch, view, behind && answerer.fence.mayAnswer() ? handOver(batch, lookups) : lookups);
+      answer(batch, view, behind && answerer.fence.mayPass() ? handOver(batch, lookups) : lookups);
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }

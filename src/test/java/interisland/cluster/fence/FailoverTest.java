@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,7 +185,7 @@ class FailoverTest {
   }
 
   @Test
-  void aRestartedNodeCountsInRoundsButRefusesUntilItHasCaughtUp() {
+  void aRestartedNodeCountsInRoundsAndPassesQueriesOnUntilItHasCaughtUp() {
     FenceIsland.Node restarted = island.start("b");
     restarted.applyMicros = 2_000_000;
     long position = island.commit();
@@ -207,10 +206,12 @@ class FailoverTest {
     island.node("c").host.kill();
 
     CompletableFuture<Long> elsewhere = island.node("a").lookUp();
-    assertThat(restarted.lookUp().state()).isEqualTo(Future.State.FAILED);
+    CompletableFuture<Long> passed = restarted.lookUp();
     assertThat(restarted.fence.mayAnswer()).isFalse();
     island.scheduler.runFor(5);
     assertThat(elsewhere).isCompletedWithValue(position);
+    island.scheduler.runFor(10);
+    assertThat(passed).isCompletedWithValue(position);
 
     island.scheduler.runFor(13_000);
     assertThat(restarted.fence.mayAnswer()).isTrue();

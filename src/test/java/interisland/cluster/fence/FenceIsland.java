@@ -23,6 +23,8 @@ final class FenceIsland {
           Proxy.newProxyInstance(
               Zones.class.getClassLoader(), new Class<?>[] {Zones.class}, (a, b, c) -> null);
 
+  private static final String FOUNDING = "tharsis 1";
+
   final Scheduler scheduler = new Scheduler();
   final Scheduler.Host world = scheduler.newHost();
   final Random random;
@@ -53,9 +55,27 @@ final class FenceIsland {
       fence =
           new Fence(
               name, host, (to, bytes) -> send(name, to, bytes), new Random(random.nextLong()));
+      fence.useSecret("secret".getBytes(StandardCharsets.UTF_8));
       fence.answerPassed(queries -> queries.forEach(this::answer));
       nodes.put(name, this);
       apply(random.nextInt(log.size()));
+    }
+
+    /** As the log does it: the giver first applies all that was committed when it was asked. */
+    void askForFloor(Node giver) {
+      giver.host.execute(() -> giver.giveFloor(this, log.size() - 1));
+    }
+
+    private void giveFloor(Node asker, int read) {
+      if (applied < read) {
+        host.schedule(1, () -> giveFloor(asker, read));
+        return;
+      }
+      long floor = fence.floorForPeer().orElseThrow();
+      List<Member> voters = log.get(read).voters();
+      if (voters.contains(new Member(asker.name, asker.name))) {
+        asker.host.schedule(random.nextInt(20), () -> asker.fence.count(FOUNDING, floor, voters));
+      }
     }
 
     private void answer(PassedQuery query) {
@@ -95,7 +115,7 @@ final class FenceIsland {
       }
       if (!joined && applied >= joinAt) {
         joined = true;
-        fence.join("secret".getBytes(StandardCharsets.UTF_8), "tharsis 1");
+        fence.join(FOUNDING);
       }
       host.scheduleNanos(
           1000L * (applyMicros / 2 + random.nextInt(applyMicros)),

@@ -108,7 +108,7 @@ class FenceSimulationTest {
         }
         case 1 -> {
           node.host.kill();
-          island.world.schedule(lasts, () -> island.start(node.name));
+          island.world.schedule(lasts, () -> restart(node.name));
         }
         case 2, 3 -> {
           String link = node.name + any().name;
@@ -119,6 +119,15 @@ class FenceSimulationTest {
         case 5 -> island.delayMicros = random.nextBoolean() ? 100 : 5000;
         case 6 -> node.applyMicros = random.nextBoolean() ? 500 : 40_000;
         default -> changeVoters(node.name);
+      }
+    }
+
+    /** Half of the nodes that start get a floor from a peer, and are slow to get a view. */
+    private void restart(String name) {
+      FenceIsland.Node node = island.start(name);
+      if (random.nextBoolean()) {
+        node.applyMicros = 40_000;
+        node.askForFloor(any());
       }
     }
 

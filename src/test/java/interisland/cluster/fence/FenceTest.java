@@ -194,6 +194,56 @@ class FenceTest {
     assertThat(within(250, island.node("a").fence.read())).isCompletedExceptionally();
   }
 
+  /** Starts b again, far behind and with a state loop that does not move. */
+  private FenceIsland.Node restartWithoutAView(String giver) {
+    for (int i = 0; i < 1000; i++) {
+      island.commit();
+    }
+    FenceIsland.Node restarted = island.start("b");
+    restarted.applyMicros = 100_000_000;
+    restarted.fetchesCheckpoints = false;
+    restarted.askForFloor(island.node(giver));
+    island.scheduler.runFor(200);
+    assertThat(restarted.joined).isFalse();
+    return restarted;
+  }
+
+  @Test
+  void oneViewAndOneFloorAreEnoughToAnswerAtBothNodes() {
+    FenceIsland.Node restarted = restartWithoutAView("a");
+    island.node("c").host.kill();
+    long last = island.log.getLast().position();
+
+    assertThat(within(5, island.node("a").lookUp()).join()).isEqualTo(last);
+    assertThat(within(15, restarted.lookUp()).join()).isEqualTo(last);
+    assertThat(restarted.fence.mayAnswer()).as("its health").isFalse();
+    assertThat(restarted.fence.read()).as("its own old view").isCompletedExceptionally();
+  }
+
+  @Test
+  void aNodeWithOnlyAFloorStopsAPeerThatIsBehind() {
+    island.node("a").applyMicros = 100_000_000;
+    island.cutLinks.addAll(List.of("ac", "ca"));
+    island.scheduler.runFor(5);
+    restartWithoutAView("c");
+    island.node("c").host.kill();
+
+    CompletableFuture<View> read = island.node("a").fence.read();
+    island.scheduler.runFor(100);
+    assertThat(read).isNotDone();
+    island.node("a").fence.publish(island.log.getLast());
+    assertThat(within(5, read).join().position()).isEqualTo(island.log.getLast().position());
+  }
+
+  @Test
+  void aNodeWithOnlyAFloorRefusesAtOnceWhenNoPeerHasAView() {
+    FenceIsland.Node restarted = restartWithoutAView("a");
+    List.of("a", "c").forEach(name -> island.node(name).host.kill());
+    island.scheduler.runFor(700);
+
+    assertThat(restarted.lookUp()).isCompletedExceptionally();
+  }
+
   @Test
   void aRestartedNodeStillVouchesForWhatWasShown() {
     island.node("a").applyMicros = 100_000_000;
@@ -254,7 +304,8 @@ class FenceTest {
     for (String founding : List.of("tharsis 1", "tharsis 2")) {
       Fence fence = new Fence("b", island.world, (to, bytes) -> sent.add(bytes), new Random(1));
       fence.publish(island.log.getFirst());
-      fence.join("secret".getBytes(StandardCharsets.UTF_8), founding);
+      fence.useSecret("secret".getBytes(StandardCharsets.UTF_8));
+      fence.join(founding);
     }
     island.scheduler.runFor(1);
     Fence receiver = island.node("a").fence;

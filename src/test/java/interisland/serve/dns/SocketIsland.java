@@ -132,7 +132,8 @@ final class SocketIsland implements AutoCloseable {
         List.of(new Claim(EARTH, "earth", true), new Claim(Name.of("luna."), "luna", false)));
     for (Node node : nodes) {
       node.fence.publish(new View(serial, voters, zones.snapshot()));
-      node.fence.join(new byte[32], "earth 1");
+      node.fence.useSecret(new byte[32]);
+      node.fence.join("earth 1");
     }
     while (!nodes.stream().allMatch(node -> node.fence.mayAnswer())) {
       Thread.sleep(1);

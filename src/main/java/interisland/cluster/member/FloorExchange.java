@@ -1,0 +1,95 @@
+package interisland.cluster.member;
+
+import interisland.cluster.apply.Proposer;
+import interisland.cluster.log.Member;
+import interisland.cluster.message.PeerMessage.GivenFloor;
+import interisland.cluster.message.PeerMessage.WantFloor;
+import interisland.cluster.message.Peers;
+import interisland.cluster.raft.RaftDriver;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets a node that has started its floor in the read fence from a peer, long before it has a view
+ * of its own, and does the same for its peers. The raft loop owns it.
+ *
+ * <p>The floor that the node forgot was the position of a view of committed entries. The peer reads
+ * through the log after it was asked, so its newest view is then at least that new.
+ */
+final class FloorExchange {
+  private static final Logger LOG = LoggerFactory.getLogger(FloorExchange.class);
+
+  private final Member self;
+  private final Peers peers;
+  private final Proposer proposer;
+  private final Readers readers;
+  private final LongConsumer keepThrough;
+  private final long nonce;
+  private @Nullable GivenFloor given;
+  private boolean taken;
+
+  /**
+   * The nonce must differ at each start. {@code keepThrough} makes the node refuse to skip entries
+   * up to a position: a floor makes the peer show its view, even if no other node has built it.
+   */
+  FloorExchange(
+      Member self,
+      Peers peers,
+      Proposer proposer,
+      Readers readers,
+      LongConsumer keepThrough,
+      long nonce) {
+    this.self = self;
+    this.peers = peers;
+    this.proposer = proposer;
+    this.readers = readers;
+    this.keepThrough = keepThrough;
+    this.nonce = nonce;
+  }
+
+  /** Asks every voter, as the leader may have no view either. Repeat it, as messages get lost. */
+  void ask(RaftDriver raft) {
+    if (given == null && raft.leader() != null && !proposer.joined().isDone()) {
+      raft.voters().stream()
+          .filter(voter -> !voter.equals(self))
+          .forEach(voter -> peers.send(voter, new WantFloor(nonce)));
+    }
+  }
+
+  void asked(Member asker, WantFloor want) {
+    if (proposer.isCurrent()) {
+      var _ = proposer.barrier().thenAccept(read -> give(asker, want, read));
+    }
+  }
+
+  private void give(Member asker, WantFloor want, long read) {
+    readers
+        .floorForPeer()
+        .ifPresent(floor -> peers.send(asker, new GivenFloor(want.nonce(), read, floor)));
+  }
+
+  void received(GivenFloor answer, RaftDriver raft) {
+    if (given == null && answer.nonce() == nonce) {
+      given = answer;
+      takeIfDue(raft);
+    }
+  }
+
+  /**
+   * Takes the floor once the peer's read is in this node's log. By then a leader has compared that
+   * log with what the node acknowledged, so a folder that is old has been found out.
+   */
+  void takeIfDue(RaftDriver raft) {
+    if (!taken
+        && given != null
+        && raft.committed() >= given.read()
+        && raft.voters().contains(self)) {
+      taken = true;
+      keepThrough.accept(given.floor().position());
+      readers.takeFloor(given.floor(), raft.voters());
+      LOG.info("counts in the read fence, from a peer's view at {}", given.floor().position());
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package interisland.cluster.member;
+
+import interisland.cluster.log.Floor;
+import interisland.cluster.log.Member;
+import java.util.List;
+import java.util.Optional;
+
+/** What a node's log tells and asks the read fence. Calls come on the state loop unless noted. */
+public interface Readers {
+  /** For a log whose state is read without a fence. */
+  Readers NONE = new Readers() {};
+
+  /**
+   * This node's state was found to be wrong, or its zones are in doubt, so its views through a
+   * position must not be shown. Each call replaces the last.
+   */
+  default void withhold(long through) {}
+
+  /**
+   * Comes again and again while this node has applied all that it has, and the island goes on under
+   * a leader whom it cannot hear or reach.
+   */
+  default void strand() {}
+
+  /**
+   * On any thread: the floor of the newest view, for a peer that has started. Empty if that view is
+   * in doubt.
+   */
+  default Optional<Floor> floorForPeer() {
+    return Optional.empty();
+  }
+
+  /** On the raft loop, as the state loop is busy: a peer has given this node its first floor. */
+  default void takeFloor(Floor floor, List<Member> voters) {}
+}
