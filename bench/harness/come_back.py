@@ -21,6 +21,7 @@ FLOOD_AWAY_S = 15
 BETWEEN_S = 3
 TURN_S = 10
 PATIENCE_S = 300
+OWN_VIEW = "answers from its own view"
 
 SCENARIO = """\
 [islands.earth]
@@ -82,6 +83,7 @@ def judged(load: Load, timed_s: int) -> Figures:
 class Trial:
     def __init__(self, options: Namespace, workload: Workload, layout: Layout, lab: Lab) -> None:
         self.options, self.workload, self.layout, self.lab = options, workload, layout, lab
+        self.any_answer_s: list[float] = []
 
     def lookups(self) -> Load:
         return Load(
@@ -115,8 +117,13 @@ class Trial:
                 time.sleep(1)
 
     def first_answer(self, dead: Server) -> float:
+        """From its own table. Earlier, as soon as it counts in the fence, a peer answers for it."""
+        log = self.lab.folder / dead.name / "node.log"
+        before = log.read_text().count(OWN_VIEW)
         server = self.lab.restart(dead)
         await_true(f"{server.name} to answer", server.serial, PATIENCE_S)
+        self.any_answer_s.append(round(server.age_seconds(), 2))
+        await_true("its own view", lambda: log.read_text().count(OWN_VIEW) > before, PATIENCE_S)
         took, used = round(server.age_seconds(), 2), Counter[str]()
         for thread in server.threads().values():
             used[re.sub(r"[-#\d]+$", "", thread.name)] += round(thread.cpu_seconds * 1000)
@@ -212,7 +219,7 @@ def run(options: Namespace, workload: Workload, home: Path) -> Figures:
         lab.post(workload.edits)
         if options.tickets:
             trial.issue_tickets()
-        figures: Figures = {"idle_s": trial.away(1)}
+        figures: Figures = {"idle_s": trial.away(1), "any_answer_s": trial.any_answer_s}
         with trial.lookups() as load:
             load.start()
             load.sleep_until(WARM_UP_S)

@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The read fence: a quorum register over log positions, by which no read on any node of an island
@@ -31,6 +33,7 @@ public final class Fence implements Views {
 
   private static final long BEAT_MS = 100;
   private static final long RECHECK_MS = 10;
+  private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
 
   private final Loop loop;
   private final FenceNetwork network;
@@ -56,6 +59,7 @@ public final class Fence implements Views {
   private final DatagramPacker answers;
   private long announced;
   private boolean recheckSet;
+  private boolean hasAnswered;
 
   /** The randomness must differ at each start, as it is what makes an old reply worthless. */
   public Fence(String self, Loop loop, FenceNetwork network, RandomGenerator random) {
@@ -273,12 +277,20 @@ public final class Fence implements Views {
         }
       }
     }
+    noteFirstAnswer();
     reads.step();
     voterReads.step();
     long offered = Objects.requireNonNull(register.offer()).view().position();
     if (offered < announced && !recheckSet) {
       recheckSet = true;
       loop.schedule(RECHECK_MS, () -> recheck(offered));
+    }
+  }
+
+  private void noteFirstAnswer() {
+    if (!hasAnswered && mayAnswer()) {
+      hasAnswered = true;
+      LOG.info("answers from its own view, at {}", register.built());
     }
   }
 
@@ -301,6 +313,7 @@ public final class Fence implements Views {
       return;
     }
     beats++;
+    noteFirstAnswer();
     for (FencePeer peer : register.peers()) {
       if (peer.beat()) {
         ping(peer);
