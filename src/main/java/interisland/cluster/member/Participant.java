@@ -2,11 +2,9 @@ package interisland.cluster.member;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
-import interisland.base.store.UnwritableException;
 import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.Comparer;
 import interisland.cluster.apply.Proposer;
@@ -19,7 +17,6 @@ import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
-import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
@@ -36,7 +33,6 @@ import interisland.cluster.raft.RaftDriver;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -63,15 +59,13 @@ import org.slf4j.LoggerFactory;
  * committed that entry without it, so the checkpoint holds all that it may have acknowledged, and
  * no vote that it has forgotten can still elect a leader who lacks any of that.
  */
-final class Participant implements RaftDriver.Owner, Applier.Listener {
+final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRouter.Node {
   private static final int TICK_MS = 500;
 
   private static final int RETRY_TICKS = 4;
 
   /** Over twice {@link Peers#FRESH_MS}, so that of two who would leave, one hears the other. */
   private static final int LEAVE_TICKS = 3;
-
-  private static final long MAX_EFFECT_BYTES = 1L << 30;
 
   /** How many entries a majority may have yet to apply while long work goes on. */
   private static final int LEAD_ENTRIES = 24;
@@ -80,7 +74,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private final Member self;
   private final Environment environment;
-  private final CheckpointPolicy policy;
   private final DataFolder data;
   private final Proposer proposer;
   private final SideJournal sideJournal;
@@ -91,7 +84,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   private final Dissent dissent = new Dissent(this::withhold);
   private final Comparer comparer;
   private final Scrubber scrubber;
-  private final Reclaimer reclaimer;
+  private final FolderOpener opener;
+  private final DiskSpace space;
+  private final EffectExchange effects;
+  private final MessageRouter router;
   private final RandomGenerator random;
   private final RaftClock clock;
   private final Peers peers;
@@ -145,7 +141,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       long seed) {
     this.self = self;
     this.environment = environment;
-    this.policy = policy;
     this.data = data;
     this.proposer = proposer;
     this.sideJournal = sideJournal;
@@ -167,7 +162,26 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
         new Comparer(self, environment, peers, provenance, dissent, this::outvoted, this::reapply);
     this.applier = applier.apply(comparer, this);
     scrubber = new Scrubber(data, environment, this.applier, this::pin);
-    reclaimer = new Reclaimer(environment, this.applier.store(), this::pinNew);
+    opener = new FolderOpener(self, data, peers, sideJournal, scrubber);
+    Reclaimer reclaimer = new Reclaimer(environment, this.applier.store(), this::pinNew);
+    space =
+        new DiskSpace(
+            environment, policy, peers, standing, checkpoints, this.applier.effects(), reclaimer);
+    effects = new EffectExchange(self, peers, this.applier, checkpoints, catchUp, provenance);
+    router =
+        new MessageRouter(
+            this,
+            environment,
+            random,
+            peers,
+            standing,
+            this.applier,
+            comparer,
+            catchUp,
+            sender,
+            changes,
+            floors,
+            effects);
   }
 
   Applier applier() {
@@ -188,7 +202,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   /** Whether this node leads, and has applied all that earlier leaders committed. */
-  boolean leads() {
+  @Override
+  public boolean leads() {
     return applier.applied() >= leadsFrom;
   }
 
@@ -217,7 +232,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   void start() {
     guarded(data::clearScratch);
-    new PeerInbox(self, environment, peers, this::guarded, this::handle).listen(this::hungUp);
+    new PeerInbox(self, environment, peers, this::guarded, router::handle).listen(this::hungUp);
     guarded(this::tick);
     environment.raft().repeat(TICK_MS, () -> guarded(this::tick));
   }
@@ -230,7 +245,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   void toLeader(PeerMessage message) {
     Member to = leader != null ? leader : peers.claimedLeader();
     if (self.equals(to)) {
-      guarded(() -> handle(self, message));
+      guarded(() -> router.handle(self, message));
     } else if (to != null) {
       peers.send(to, message);
     }
@@ -272,6 +287,21 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
               applier.requestCheckpoint(position);
               return checkpoints.pinAtLeast(position);
             });
+  }
+
+  @Override
+  public @Nullable RaftDriver raft() {
+    return raft;
+  }
+
+  @Override
+  public long logBase() {
+    return requireNonNull(log).base();
+  }
+
+  @Override
+  public boolean isAstray() {
+    return astray != null;
   }
 
   @Override
@@ -433,17 +463,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
           applier.published(published);
           checkpoints.add(published, logBytes);
           NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
-          trimLog();
+          space.trimLog(log, raft);
         });
   }
 
   @Override
   public void wantsEffects(long after) {
-    if (self.equals(leader)) {
-      applier.onReturn(Return::end);
-    } else if (leader != null) {
-      peers.send(leader, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
-    }
+    effects.ask(after, leader);
   }
 
   @Override
@@ -469,8 +495,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
 
   private void tick() {
     ticks++;
-    standing.measureDisk();
-    checkpoints.allowSpare(!standing.wantsRoom());
+    space.measure();
     if (condition == Condition.STOPPED && ticks >= retryTick && mayStart()) {
       open();
     }
@@ -484,13 +509,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     if (leader != null && !catchUp.isFetching()) {
       applier.onReturn(Return::tick);
     }
-    applier
-        .effects()
-        .keep(
-            standing.ownDiskNearlyFull()
-                ? 0
-                : Math.clamp(checkpoints.bytes(), policy.keptLogBytes() / 2, MAX_EFFECT_BYTES),
-            checkpoints.position());
+    space.limitEffects();
     LogStore source = log;
     if (source != null) {
       scrubber.tick(checkpoints.bytes(), damage -> failed(source, damage));
@@ -499,7 +518,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     comparer.tick(standing.voters(raft));
     compareIfDue();
     recover();
-    makeRoom();
+    space.makeRoom(log, raft);
     if (restamper != null) {
       restamper.tick(applier.applied());
     }
@@ -511,20 +530,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   /** A node that has never joined answers nothing, so it loses nothing by a try. */
   private boolean mayStart() {
     return standing.hasRoomToStart() || !proposer.joined().isDone();
-  }
-
-  private void makeRoom() {
-    if (raft != null && standing.wantsRoom()) {
-      reclaimer.tick(
-          requireNonNull(log).store(), checkpoints.bytesToWrite(), checkpoints.areCopied());
-    }
-    if (standing.ownDiskNearlyFull()) {
-      trimLog();
-      environment.state().execute(applier.effects()::trim);
-      if (raft != null && standing.majorityHasRoom(raft.voters())) {
-        raft.stepAside();
-      }
-    }
   }
 
   private void compareIfDue() {
@@ -542,56 +547,23 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
   }
 
   private void open() {
-    // Otherwise a quota, a read-only disk or a wrong owner would pass for damage.
-    data.checkWritable();
-    data.finishReplacing();
-    DataFolder.Contents contents;
-    try {
-      if (data.isEmpty()) {
-        awaitCheckpoint("is empty");
-        return;
-      }
-      peers.setCluster(data.newestCheckpoint().manifest().cluster());
-      contents = retryTick > 0 ? data.open() : data.openQuickly();
-      if (retryTick > 0 && !standing.ownDiskNearlyFull()) {
-        contents = data.withLogRewritten(contents);
-      }
-      scrubber.opened(contents.checkpoint());
-    } catch (UnwritableException e) {
-      throw e;
-    } catch (MalformedException | UncheckedIOException e) {
-      if (data.mendCheckpoint() || data.dropDamagedCheckpoint()) {
-        open();
-      } else {
-        awaitCheckpoint("is damaged (" + e.getMessage() + ")");
-      }
-      return;
+    switch (opener.open(retryTick > 0, !standing.ownDiskNearlyFull())) {
+      case FolderOpener.Trusted(LogStore opened, Checkpoint checkpoint) -> run(opened, checkpoint);
+      case FolderOpener.Untrusted(NodeAlarm alarm, String why) -> awaitCheckpoint(alarm, why);
     }
-    LogStore opened = contents.log();
+  }
+
+  private void run(LogStore opened, Checkpoint checkpoint) {
     log = opened;
-    peers.recall(opened);
-    if (!opened.mayBelongTo(self)) {
-      awaitCheckpoint("is another member's");
-      return;
-    }
-    if (data.isRefuted() || !opened.stamp().isIntact(environment.disk())) {
-      awaitCheckpoint("is not the one that it last ran on");
-      return;
-    }
-    Optional<String> damage = sideJournal.damage().get();
-    if (damage.isPresent()) {
-      awaitCheckpoint(NodeAlarm.DAMAGED_JOURNAL, damage.get());
-      return;
-    }
     opened.setOwner(self.name());
     restamper = new Restamper(opened, environment, peers, random, this::failed);
-    checkpoints.reset(contents.checkpoint());
+    checkpoints.reset(checkpoint);
     if (retryTick > 0) {
       // What failed may have been a read of older entries, which a start does not check.
       opened.dropThrough(checkpoints.position());
     }
     comparer.reset(checkpoints.position());
-    applier.load(opened, contents.checkpoint(), checkpoints.pin(contents.checkpoint()));
+    applier.load(opened, checkpoint, checkpoints.pin(checkpoint));
     condition = Condition.RUNNING;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
@@ -629,7 +601,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
   }
 
-  private void distrust(String why) {
+  @Override
+  public void distrust(String why) {
     awaitCheckpoint(why);
     try {
       data.distrust();
@@ -648,7 +621,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     alarm.raise(alarms, self, why);
   }
 
-  private void recover() {
+  @Override
+  public void recover() {
     Member source = condition == Condition.RECOVERING ? peers.claimedLeader() : null;
     if (source != null) {
       catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), true));
@@ -662,7 +636,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
       damagedBefore = false;
     } else if (!fresh
         && raft != null
-        && copy.position() > (proposer.isCurrent() ? raft.committed() : reached())) {
+        && copy.position() > (proposer.isCurrent() ? raft.committed() : effects.reached())) {
       provenance.copying();
       data.publish(copy);
     } else {
@@ -680,95 +654,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener {
     }
   }
 
-  private void handle(Member from, PeerMessage message) {
-    RaftDriver driver = raft;
-    switch (message) {
-      case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
-          distrust("is older than " + from.name() + " remembers");
-      case PeerMessage.Hello hello -> {
-        if (standing.voters(driver).contains(from)) {
-          comparer.greeted(from, hello.doubt());
-        }
-        recover();
-      }
-      case PeerMessage.Offer offer -> catchUp.offered(offer);
-      case PeerMessage.Chunk chunk -> catchUp.received(chunk);
-      case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
-      case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
-      case PeerMessage.AskApplied ask ->
-          environment.state().execute(() -> applier.witnesses().heard(from, ask));
-      case PeerMessage.HasApplied reply ->
-          environment.state().execute(() -> applier.witnesses().heard(from, reply));
-      default -> {
-        if (driver != null) {
-          handleRunning(from, message, driver);
-        }
-      }
-    }
-  }
-
-  private void handleRunning(Member from, PeerMessage message, RaftDriver driver) {
-    switch (message) {
-      case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
-      case PeerMessage.Unheard _ -> driver.unheardBy(from);
-      case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
-      case PeerMessage.Behind(long base) when driver.committed() < base ->
-          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
-      case PeerMessage.WantFloor want -> floors.asked(from, want);
-      case PeerMessage.GivenFloor floor -> floors.received(floor, driver);
-      case PeerMessage.WantEffects want -> peers.send(from, answer(want));
-      case PeerMessage.EffectFrames(long after, byte[] frames) -> {
-        if (frames.length > 0 && applier.isReturning()) {
-          provenance.copying();
-        }
-        applier.onReturn(way -> way.received(after, frames));
-      }
-      case PeerMessage.Shortcut(long checkpoint)
-          when applier.isReturning() && catchUp.wantsShortcut() && reached() < checkpoint ->
-          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
-      case PeerMessage.Fetch request when astray == null -> sender.fetch(from, request);
-      case PeerMessage.Read read -> sender.read(from, read);
-      case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
-      case PeerMessage.Digest digest -> comparer.heard(from, digest);
-      case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
-      case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
-      case PeerMessage.AskNoted ask when leads() ->
-          changes.asked(from, ask, driver, applier.store());
-      case PeerMessage.Change change when driver.isLeader() ->
-          changes.asked(from, change, driver, requireNonNull(log).base());
-      default -> {}
-    }
-  }
-
-  private PeerMessage answer(PeerMessage.WantEffects want) {
-    if (comparer.isDisputed() || astray != null) {
-      // The node must hear of the doubt before it answers clients.
-      report();
-      // A node that applies the log itself can settle who is right.
-      return new PeerMessage.EffectFrames(want.after(), new byte[0]);
-    }
-    EffectLog effects = applier.effects();
-    return want.mayFetch()
-            && want.after() < checkpoints.position()
-            && effects.isTooFarBack(want.after())
-        ? new PeerMessage.Shortcut(checkpoints.position())
-        : new PeerMessage.EffectFrames(want.after(), effects.read(want.after()));
-  }
-
-  private void trimLog() {
-    if (log != null) {
-      long needed = peers.lowestCommitted(standing.voters(raft), log.base());
-      log.dropThrough(
-          checkpoints.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
-    }
-  }
-
-  /** How far the state is, or will be once the checkpoint has been restored. */
-  private long reached() {
-    return Math.max(applier.applied(), checkpoints.position());
-  }
-
-  private void report() {
+  @Override
+  public void report() {
     standing.report(
         condition,
         astray != null,

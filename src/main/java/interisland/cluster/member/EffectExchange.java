@@ -1,0 +1,81 @@
+package interisland.cluster.member;
+
+import interisland.cluster.apply.Applier;
+import interisland.cluster.apply.Provenance;
+import interisland.cluster.apply.Return;
+import interisland.cluster.folder.CheckpointStore;
+import interisland.cluster.log.EffectLog;
+import interisland.cluster.log.Member;
+import interisland.cluster.message.PeerMessage;
+import interisland.cluster.message.Peers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ends of a {@link Return}: a node that has started asks for the effects that it lacks, and
+ * gives its own to others. The raft loop owns it.
+ */
+final class EffectExchange {
+  private final Member self;
+  private final Peers peers;
+  private final Applier applier;
+  private final CheckpointStore checkpoints;
+  private final CatchUp catchUp;
+  private final Provenance provenance;
+
+  EffectExchange(
+      Member self,
+      Peers peers,
+      Applier applier,
+      CheckpointStore checkpoints,
+      CatchUp catchUp,
+      Provenance provenance) {
+    this.self = self;
+    this.peers = peers;
+    this.applier = applier;
+    this.checkpoints = checkpoints;
+    this.catchUp = catchUp;
+    this.provenance = provenance;
+  }
+
+  void ask(long after, @Nullable Member leader) {
+    if (self.equals(leader)) {
+      applier.onReturn(Return::end);
+    } else if (leader != null) {
+      peers.send(leader, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
+    }
+  }
+
+  void give(Member asker, PeerMessage.WantEffects want) {
+    EffectLog effects = applier.effects();
+    peers.send(
+        asker,
+        want.mayFetch()
+                && want.after() < checkpoints.position()
+                && effects.isTooFarBack(want.after())
+            ? new PeerMessage.Shortcut(checkpoints.position())
+            : new PeerMessage.EffectFrames(want.after(), effects.read(want.after())));
+  }
+
+  /**
+   * For a node whose state is in doubt. One that applies the log itself can settle who is right.
+   */
+  void giveNone(Member asker, PeerMessage.WantEffects want) {
+    peers.send(asker, new PeerMessage.EffectFrames(want.after(), new byte[0]));
+  }
+
+  void received(PeerMessage.EffectFrames some) {
+    if (some.frames().length > 0 && applier.isReturning()) {
+      provenance.copying();
+    }
+    applier.onReturn(way -> way.received(some.after(), some.frames()));
+  }
+
+  boolean wants(PeerMessage.Shortcut shortcut) {
+    return applier.isReturning() && catchUp.wantsShortcut() && reached() < shortcut.checkpoint();
+  }
+
+  /** How far the state is, or will be once the checkpoint has been restored. */
+  long reached() {
+    return Math.max(applier.applied(), checkpoints.position());
+  }
+}

@@ -1,0 +1,113 @@
+package interisland.cluster.member;
+
+import interisland.cluster.apply.Applier;
+import interisland.cluster.apply.Comparer;
+import interisland.cluster.log.Environment;
+import interisland.cluster.log.Member;
+import interisland.cluster.message.PeerMessage;
+import interisland.cluster.message.Peers;
+import interisland.cluster.raft.RaftDriver;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each message from a peer to the part of the node that it is for. The raft loop owns it. */
+record MessageRouter(
+    Node node,
+    Environment environment,
+    RandomGenerator random,
+    Peers peers,
+    StatusReporter standing,
+    Applier applier,
+    Comparer comparer,
+    CatchUp catchUp,
+    CheckpointSender sender,
+    MemberChanges changes,
+    FloorExchange floors,
+    EffectExchange effects) {
+  /** What messages read and change of the node as a whole. */
+  interface Node {
+    /** Null while the node is out of the log. */
+    @Nullable RaftDriver raft();
+
+    /** The position after which the running node's log starts. */
+    long logBase();
+
+    boolean leads();
+
+    /** Whether its state is known to be wrong, and it waits to leave the log. */
+    boolean isAstray();
+
+    /** Leaves the log for good with this folder, to be refilled. */
+    void distrust(String why);
+
+    /** Asks to be refilled, if it waits for that and knows of a leader. */
+    void recover();
+
+    /** Greets the peers now. */
+    void report();
+  }
+
+  void handle(Member from, PeerMessage message) {
+    RaftDriver driver = node.raft();
+    switch (message) {
+      case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
+          node.distrust("is older than " + from.name() + " remembers");
+      case PeerMessage.Hello hello -> {
+        if (standing.voters(driver).contains(from)) {
+          comparer.greeted(from, hello.doubt());
+        }
+        node.recover();
+      }
+      case PeerMessage.Offer offer -> catchUp.offered(offer);
+      case PeerMessage.Chunk chunk -> catchUp.received(chunk);
+      case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
+      case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
+      case PeerMessage.AskApplied ask ->
+          environment.state().execute(() -> applier.witnesses().heard(from, ask));
+      case PeerMessage.HasApplied reply ->
+          environment.state().execute(() -> applier.witnesses().heard(from, reply));
+      default -> {
+        if (driver != null) {
+          handleRunning(from, message, driver);
+        }
+      }
+    }
+  }
+
+  private void handleRunning(Member from, PeerMessage message, RaftDriver driver) {
+    switch (message) {
+      case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
+      case PeerMessage.Unheard _ -> driver.unheardBy(from);
+      case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
+      case PeerMessage.Behind(long base) when driver.committed() < base ->
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.WantFloor want -> floors.asked(from, want);
+      case PeerMessage.GivenFloor floor -> floors.received(floor, driver);
+      case PeerMessage.WantEffects want -> giveEffects(from, want);
+      case PeerMessage.EffectFrames some -> effects.received(some);
+      case PeerMessage.Shortcut shortcut when effects.wants(shortcut) ->
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+      case PeerMessage.Fetch request when !node.isAstray() -> sender.fetch(from, request);
+      case PeerMessage.Read read -> sender.read(from, read);
+      case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
+      case PeerMessage.Digest digest -> comparer.heard(from, digest);
+      case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
+      case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
+      case PeerMessage.AskNoted ask when node.leads() ->
+          changes.asked(from, ask, driver, applier.store());
+      case PeerMessage.Change change when driver.isLeader() ->
+          changes.asked(from, change, driver, node.logBase());
+      default -> {}
+    }
+  }
+
+  private void giveEffects(Member asker, PeerMessage.WantEffects want) {
+    if (comparer.isDisputed() || node.isAstray()) {
+      // The node must hear of the doubt before it answers clients.
+      node.report();
+      effects.giveNone(asker, want);
+    } else {
+      effects.give(asker, want);
+    }
+  }
+}
