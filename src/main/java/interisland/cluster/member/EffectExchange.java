@@ -8,7 +8,7 @@ import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
-import org.jspecify.annotations.Nullable;
+import interisland.cluster.raft.RaftDriver;
 
 /**
  * Both ends of a {@link Return}: a node that has started asks for the effects that it lacks, and
@@ -37,12 +37,26 @@ final class EffectExchange {
     this.provenance = provenance;
   }
 
-  void ask(long after, @Nullable Member leader) {
-    if (self.equals(leader)) {
-      applier.onReturn(Return::end);
-    } else if (leader != null) {
-      peers.send(leader, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
+  void ask(long after, RaftDriver raft) {
+    Member leader = raft.leader();
+    if (leader == null) {
+      return;
     }
+    // When nodes fail in turn, the leader may be on its way back too, and have no effects to give.
+    Member source =
+        isReturning(leader)
+            ? raft.voters().stream().filter(peers::hasReturned).findFirst().orElse(leader)
+            : leader;
+    if (source.equals(self)) {
+      applier.onReturn(Return::end);
+    } else {
+      peers.send(source, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
+    }
+  }
+
+  private boolean isReturning(Member member) {
+    PeerMessage.Hello hello = peers.current(member);
+    return member.equals(self) || (hello != null && hello.returning());
   }
 
   void give(Member asker, PeerMessage.WantEffects want) {

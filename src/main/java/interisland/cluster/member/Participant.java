@@ -469,7 +469,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void wantsEffects(long after) {
-    effects.ask(after, leader);
+    if (raft != null) {
+      effects.ask(after, raft);
+    }
   }
 
   @Override
@@ -504,6 +506,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
     if (raft != null) {
       floors.ask(raft);
+      if (applier.isReturning()) {
+        // Until it has caught up it does none of a leader's work, such as running the link.
+        raft.stepAside(peers::hasReturned);
+      }
     }
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
@@ -659,6 +665,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     standing.report(
         condition,
         astray != null,
+        applier.isReturning(),
         comparer.doubt(),
         raft,
         term,

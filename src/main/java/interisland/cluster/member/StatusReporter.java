@@ -118,6 +118,7 @@ final class StatusReporter {
   void report(
       Condition condition,
       boolean leaving,
+      boolean returning,
       PeerMessage.@Nullable Doubt doubt,
       @Nullable RaftDriver raft,
       int term,
@@ -141,6 +142,7 @@ final class StatusReporter {
                 yours,
                 alarms,
                 leaving,
+                returning,
                 doubt));
     diskNearlyFull =
         ownDiskNearlyFull

@@ -100,6 +100,7 @@ public record PeerEnvelope(
               Incarnation.read(in),
               alarms(in),
               in.u8() != 0,
+              in.u8() != 0,
               in.remaining() > 0
                   ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
                   : null);
@@ -136,7 +137,7 @@ public record PeerEnvelope(
         .u8(bit(hello.diskNearlyFull()))
         .varint(hello.committed());
     hello.yours().write(Members.writeAll(out, hello.voters()));
-    write(out, hello.alarms()).u8(bit(hello.leaving()));
+    write(out, hello.alarms()).u8(bit(hello.leaving())).u8(bit(hello.returning()));
     PeerMessage.Doubt doubt = hello.doubt();
     return doubt == null ? out : doubt.slice().write(write(out, doubt.parts()));
   }

@@ -25,6 +25,7 @@ public sealed interface PeerMessage {
    *
    * @param yours the latest incarnation of the receiver that the sender knows
    * @param leaving whether the sender waits to leave the log and be refilled
+   * @param returning whether the sender's state has yet to catch up after its start
    * @param doubt while the sender is in a dispute
    */
   record Hello(
@@ -36,6 +37,7 @@ public sealed interface PeerMessage {
       Incarnation yours,
       List<Alarm> alarms,
       boolean leaving,
+      boolean returning,
       @Nullable Doubt doubt)
       implements PeerMessage {}
 

@@ -204,6 +204,15 @@ public final class Peers {
     return peer != null && silentMs(peer) < FRESH_MS;
   }
 
+  /** Whether a peer has just said that it runs, with a state that is sound and has caught up. */
+  public boolean hasReturned(Member member) {
+    Hello hello = isFresh(member) ? current(member) : null;
+    return hello != null
+        && hello.condition() == Condition.RUNNING
+        && !hello.returning()
+        && !hello.leaving();
+  }
+
   /** The latest committed voters, which a node outside the log learns only from greetings. */
   public List<Member> newestVoters(long ownCommitted, List<Member> ownVoters) {
     return running().values().stream()

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,8 +218,17 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
   /** Hands over to any other voter that could lead at once, if this node leads. */
   public void stepAside() {
+    stepAside(_ -> true);
+  }
+
+  /** The same, but only to a voter that passes the test. */
+  public void stepAside(Predicate<Member> better) {
     if (isLeader()) {
-      voters().stream().filter(this::couldLead).findFirst().ifPresent(this::handOver);
+      voters().stream()
+          .filter(better)
+          .filter(this::couldLead)
+          .findFirst()
+          .ifPresent(this::handOver);
     }
   }
 

@@ -8,6 +8,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.LogRecord;
 import interisland.cluster.log.Mark;
@@ -64,9 +65,12 @@ class PeerEnvelopeTest {
               INCARNATION,
               List.of(new Alarm("disk-failed", "a", "why")),
               true,
+              false,
               new PeerMessage.Doubt(
                   Set.of("TICKET/1"), new Operation.Compare(3, List.of(new byte[] {7, 1, 2})))),
           new PeerMessage.Behind(5),
+          new PeerMessage.WantFloor(-3),
+          new PeerMessage.GivenFloor(-3, 9, new Floor(1_800_000_000_000L, 8)),
           new PeerMessage.Fetch(-1, true),
           new PeerMessage.Offer(
               4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
