@@ -1,7 +1,10 @@
 package interisland.base.store;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.util.Environment;
 
 /** A data folder on a real disk, with RocksDB stores. One process at a time may have it open. */
 public final class RocksDisk implements Disk, AutoCloseable {
@@ -57,6 +61,21 @@ public final class RocksDisk implements Disk, AutoCloseable {
     if (Files.getOwner(folder).getName().equals(user)
         && mode.retainAll(PosixFilePermissions.fromString("rwx------"))) {
       Files.setPosixFilePermissions(folder, mode);
+    }
+  }
+
+  /**
+   * Writes RocksDB's native library into a folder. A process that finds it on its {@code
+   * java.library.path} need not unpack those 16 MB at each start.
+   */
+  public static void unpackLibrary(Path folder) throws IOException {
+    String name = Environment.getJniLibraryFileName("rocksdb");
+    try (InputStream library = requireNonNull(Options.class.getResourceAsStream("/" + name))) {
+      Files.write(
+          folder.resolve(name),
+          library.readAllBytes(),
+          StandardOpenOption.CREATE_NEW,
+          StandardOpenOption.SYNC);
     }
   }
 

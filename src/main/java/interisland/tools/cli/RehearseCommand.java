@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.base.store.RocksDisk;
 import interisland.node.config.Scenario;
 import interisland.tools.lab.Lab;
 import interisland.tools.lab.LabStarter;
@@ -13,7 +14,8 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Runs a small lab and the client commands, so that the launcher can record the classes that they
- * load. The nodes share a second process, which is recorded apart.
+ * load. The nodes share a second process, which is recorded apart. It also leaves the store's
+ * native library in the folder, for the launcher to keep.
  */
 @Command(name = "rehearse", hidden = true)
 final class RehearseCommand implements Callable<Integer> {
@@ -33,6 +35,7 @@ final class RehearseCommand implements Callable<Integer> {
                       ? nodes.start(command.getLast())
                       : RehearsalNodes.inThread(command.toArray(String[]::new))));
     }
+    RocksDisk.unpackLibrary(folder);
     return 0;
   }
 
