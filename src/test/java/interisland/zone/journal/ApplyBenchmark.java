@@ -1,5 +1,8 @@
 package interisland.zone.journal;
 
+import static java.util.Objects.requireNonNull;
+
+import interisland.zone.delta.ScriptReader;
 import com.sun.management.ThreadMXBean;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
@@ -28,6 +31,9 @@ import java.util.stream.LongStream;
 final class ApplyBenchmark {
   private static final int SEGMENT_BYTES = 320_000;
   private static final Name APEX = Name.of("earth.");
+
+  /** In place of a segment's count of transactions. */
+  private static final int PIECE = 0;
 
   private ApplyBenchmark() {}
 
@@ -61,6 +67,10 @@ final class ApplyBenchmark {
     ByteWriter segments = new ByteWriter();
     for (long at = 0; at < ledger.draft(APEX).head().sequence(); ) {
       List<Step> steps = ledger.history(APEX, at, SEGMENT_BYTES);
+      for (int index = 0; index < steps.getFirst().pieces(); index++) {
+        Step piece = requireNonNull(ledger.piece(APEX, at + 1, index));
+        segments.varint(PIECE).sized(DeltaCodec.encode(List.of(piece)));
+      }
       segments.varint(steps.size()).sized(DeltaCodec.encode(steps));
       at += steps.size();
     }
@@ -81,9 +91,15 @@ final class ApplyBenchmark {
     while (segments.remaining() > 0) {
       long start = System.nanoTime();
       int transactions = segments.count(Integer.MAX_VALUE);
-      Draft draft = ledger.draft(APEX);
-      draft.applyEncoded(DeltaCodec.open(segments.sized()), transactions);
-      ledger.commit(draft);
+      ScriptReader scripts = DeltaCodec.open(segments.sized());
+      Draft draft = ledger.resume(APEX);
+      if (transactions == PIECE) {
+        draft.applyEncodedPiece(scripts);
+        ledger.stage(draft);
+      } else {
+        draft.applyEncoded(scripts, transactions);
+        ledger.commit(draft);
+      }
       zones.snapshot();
       times.add(System.nanoTime() - start);
     }
