@@ -8,7 +8,6 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -41,16 +40,14 @@ final class ZoneFrames {
   }
 
   /** Throws {@link MalformedException} unless every frame of the file is sound. */
-  static void check(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
-      Reader frames = new Reader(in, file);
+  static void check(Path file, InputStream bytes) throws IOException {
+    try {
+      Reader frames = new Reader(bytes, file);
       while (frames.stream.available() > 0) {
         var _ = frames.fill();
       }
     } catch (EOFException e) {
       throw new MalformedException(file + " ends early", e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

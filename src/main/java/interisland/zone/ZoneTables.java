@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.time.Loop;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -268,9 +270,9 @@ public final class ZoneTables implements ZoneEditor {
     return () -> SavedZones.write(saved, file, previous);
   }
 
-  /** Throws if a file that {@link #save} wrote is damaged. */
-  public static void check(Path file) {
-    ZoneFrames.check(file);
+  /** Throws if the bytes of a file that {@link #save} wrote are damaged. */
+  public static void check(Path file, InputStream bytes) throws IOException {
+    ZoneFrames.check(file, bytes);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package interisland.base.store;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -53,6 +54,19 @@ public interface Disk {
    * Throws {@link DamagedException} if the file is a saved store's table, and fails its checksums.
    */
   default void checkTable(Path file) {}
+
+  /**
+   * As {@link #checkTable}, and for a file of filed values too. It reads the file's bytes from the
+   * stream before it judges them, so a checksum that was taken of the stream covers no damage.
+   */
+  default void checkStoreFile(Path file, InputStream bytes) throws IOException {
+    if (ValueFiles.isOne(file)) {
+      ValueFiles.check(file, bytes);
+    } else {
+      Folders.drain(bytes);
+      checkTable(file);
+    }
+  }
 
   /** Makes a file's contents, or a folder's list of entries, survive a power cut. */
   default void sync(Path path) {

@@ -1,6 +1,8 @@
 package interisland.base.store;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -75,6 +77,23 @@ public final class Folders {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Fills the buffer from this place in the file. */
+  public static void read(FileChannel file, long position, ByteBuffer into) throws IOException {
+    for (long start = position - into.position(); into.hasRemaining(); ) {
+      if (file.read(into, start + into.position()) < 0) {
+        throw new EOFException();
+      }
+    }
+  }
+
+  /** Reads a stream to its end, in large steps. */
+  public static void drain(InputStream in) throws IOException {
+    byte[] buffer = new byte[Math.clamp(in.available(), 1, 256 << 10)];
+    while (in.read(buffer) >= 0) {
+      // The stream's owner may be summing the bytes.
     }
   }
 

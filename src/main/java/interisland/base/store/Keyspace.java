@@ -26,6 +26,12 @@ public enum Keyspace {
   /** A key begins with its keyspace's code and its table's number. */
   public static final int TABLE_BYTES = 2;
 
+  /**
+   * Tables from this number on are filed: each value is written once, to a file, and is not
+   * compressed. That suits values of some KiB that are written once and are read whole.
+   */
+  public static final int FILED = 128;
+
   private final int code;
 
   Keyspace(int code) {
@@ -41,7 +47,11 @@ public enum Keyspace {
     return new ByteWriter().u8(code).u8(table);
   }
 
-  /** Both of those bytes, as one number. */
+  static boolean isFiled(byte[] key) {
+    return key.length >= TABLE_BYTES && key[0] >= 0 && (key[1] & 0xff) >= FILED;
+  }
+
+  /** A key's first two bytes, as one number. */
   public static int tableOf(byte[] key) {
     return (key[0] & 0xff) << Byte.SIZE | (key.length < TABLE_BYTES ? 0 : key[1] & 0xff);
   }

@@ -74,7 +74,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public Store openRemains(Path folder) {
     RocksSettings.loadLibrary(root.resolve("native"));
-    return RocksStore.readOnly(folder, RocksSettings.remains());
+    return new FilingStore(RocksStore.readOnly(folder, RocksSettings.remains()), this, folder);
   }
 
   @Override
@@ -110,7 +110,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
         throw new UncheckedIOException(e);
       }
     }
-    return RocksStore.writable(working, RocksSettings.scratch());
+    return new FilingStore(RocksStore.writable(working, RocksSettings.scratch()), this, working);
   }
 
   @Override

@@ -126,7 +126,7 @@ final class RocksSettings {
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.03)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        // Blocks of history are written once, beside the tables, and compaction passes them by.
+        // Large values lie beside the tables, and compaction passes them by.
         .setEnableBlobFiles(true)
         .setMinBlobSize(LARGE_VALUE_BYTES)
         .setBlobCompressionType(BLOB_COMPRESSION)

@@ -51,6 +51,13 @@ public interface Store extends AutoCloseable {
     return get(key);
   }
 
+  /**
+   * Where in its folder the store has filed a key's value; null if that is in no file of its own.
+   */
+  default @Nullable FiledValue placeOf(byte[] key) {
+    return null;
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
@@ -61,7 +68,7 @@ public interface Store extends AutoCloseable {
   /** Visits keys and values in order, up to and not including {@code to}, while it returns true. */
   void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
-  /** Makes the {@link NotedWrites} that lie between two places in an array. */
+  /** Makes the {@link NotedWrites} that lie between two places in an array. None may be filed. */
   default void redo(byte[] writes, int from, int to) {
     NotedWrites.redoEach(writes, from, to, this);
   }

@@ -1,9 +1,12 @@
 package interisland.cluster.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
+import interisland.base.store.FiledValue;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
@@ -23,6 +26,7 @@ import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.Tally;
 import interisland.cluster.message.StateDigest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -144,18 +148,28 @@ public final class ReplicatedState {
     Effects effects =
         changes == null || writes == null || stretchDisputed
             ? null
-            : Effects.of(cluster, stretchFrom, mark, writes, changes);
+            : Effects.of(cluster, stretchFrom, mark, store.noted().filed(), writes, changes);
     beginStretch();
     return effects;
   }
 
-  /** Takes the effects that follow {@link #mark}, at which a stretch must just have ended. */
-  void redo(Effects effects) {
+  /**
+   * Takes the effects that follow {@link #mark}, at which a stretch must just have ended. Returns
+   * them as this node is to keep them.
+   */
+  Effects redo(Effects effects) {
     ByteReader in = effects.contents();
     int from = in.skip(in.count(in.remaining()));
-    store.redo(effects.bytes(), from, in.position());
-    machine.redo(in.raw(effects.start() + effects.length() - in.position()));
+    List<FiledValue> places =
+        store.redo(effects.bytes(), from, in.position(), effects.copyValues());
+    machine.redo(in.raw(effects.end() - in.position()));
     mark = effects.to();
+    return effects.withValuesAt(cluster, places);
+  }
+
+  /** The folder of the running store, which has the values that it filed. */
+  Path storeFolder() {
+    return requireNonNull(working);
   }
 
   /** Must follow a series of {@link #redo}s, in the same task. */
@@ -247,18 +261,19 @@ public final class ReplicatedState {
         machineFiles.run();
       }
       Checkpoint sealed =
-          Checkpoint.seal(data.disk(), folder, of, at, previous, file -> check(folder, file));
+          Checkpoint.seal(
+              data.disk(), folder, of, at, previous, (file, bytes) -> check(folder, file, bytes));
       storeFiles.readBack();
       return sealed;
     };
   }
 
-  private void check(Path checkpoint, Path file) {
+  private void check(Path checkpoint, Path file, InputStream bytes) throws IOException {
     if (file.startsWith(checkpoint.resolve(Checkpoint.STORE))) {
-      data.disk().checkTable(file);
+      data.disk().checkStoreFile(file, bytes);
     } else {
       try {
-        machine.check(file);
+        machine.check(file, bytes);
       } catch (MalformedException e) {
         throw new UncheckedIOException(e.getMessage(), new IOException(e));
       }

@@ -78,7 +78,7 @@ public final class Return {
       return;
     }
     List<Effects> effects = Effects.parse(cluster, frames);
-    long bytes = effects.stream().mapToLong(each -> each.length()).sum();
+    long bytes = effects.stream().mapToLong(Effects::size).sum();
     waiting.addAll(effects);
     waitingBytes += bytes;
     reached = effects.isEmpty() ? after : effects.getLast().to().position();

@@ -5,7 +5,6 @@ import interisland.cluster.log.Effects;
 import interisland.cluster.log.Mark;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts the applied entries into stretches and keeps their {@link Effects}, or moves the state on by
@@ -61,12 +60,13 @@ final class Stretches {
     }
     long bytes = state.stretchBytes();
     Effects effects = state.endStretch();
-    keep(
-        from,
-        effects,
-        effects == null
-            ? Math.max(bytes * BUILDING_FACTOR, stretchNanos / NANOS_A_BYTE)
-            : effects.weight());
+    if (effects == null) {
+      long weight = Math.max(bytes * BUILDING_FACTOR, stretchNanos / NANOS_A_BYTE);
+      log.addGap(from, weight);
+      totalBytes += weight;
+    } else {
+      keep(effects);
+    }
     stretchNanos = 0;
   }
 
@@ -74,8 +74,7 @@ final class Stretches {
   void redo(List<Effects> run) {
     end();
     for (Effects effects : run) {
-      state.redo(effects);
-      keep(effects.from(), effects, effects.weight());
+      keep(state.redo(effects));
     }
     state.redone();
   }
@@ -87,8 +86,8 @@ final class Stretches {
       before = state.mark().position();
       for (Effects effects : Effects.parse(state.cluster(), log.read(before))) {
         if (effects.from() == state.mark().position() && isLogged.test(effects.to())) {
-          state.redo(effects);
-          totalBytes += effects.weight();
+          var _ = state.redo(effects);
+          totalBytes += effects.ownWeight();
         }
       }
     }
@@ -97,8 +96,8 @@ final class Stretches {
     }
   }
 
-  private void keep(long from, @Nullable Effects effects, long weight) {
-    log.add(from, effects, weight);
-    totalBytes += weight;
+  private void keep(Effects effects) {
+    log.add(effects, state.storeFolder());
+    totalBytes += effects.ownWeight();
   }
 }

@@ -2,10 +2,12 @@ package interisland.cluster.apply;
 
 import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
+import interisland.base.store.FiledValue;
 import interisland.base.store.NotedWrites;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -34,12 +36,16 @@ public final class SwappableStore implements Store {
     return noted;
   }
 
-  /** These writes are not noted again. */
-  @Override
-  public void redo(byte[] writes, int from, int to) {
+  /** As {@link NotedWrites#redo}. These writes are not noted again. */
+  List<FiledValue> redo(byte[] writes, int from, int to, List<byte[]> values) {
     requireWriter.run();
     generation.incrementAndGet();
-    store().redo(writes, from, to);
+    return NotedWrites.redo(writes, from, to, values, store());
+  }
+
+  @Override
+  public void redo(byte[] writes, int from, int to) {
+    var _ = redo(writes, from, to, List.of());
   }
 
   @Override
@@ -102,7 +108,12 @@ public final class SwappableStore implements Store {
   public void put(byte[] key, byte[] value) {
     requireWriter.run();
     store().put(key, value);
-    noted.put(key, value);
+    FiledValue place = store().placeOf(key);
+    if (place == null) {
+      noted.put(key, value);
+    } else {
+      noted.file(key, place);
+    }
   }
 
   @Override

@@ -8,6 +8,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.UnwritableException;
 import interisland.cluster.log.Mark;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,11 @@ public record Checkpoint(Path folder, Manifest manifest) {
   public static final String STORE = "store";
   private static final String MANIFEST = "manifest";
   private static final long LARGE_BYTES = 1 << 20;
+
+  /** Throws if a file fails the checksums that it holds itself. */
+  public interface Check {
+    void read(Path file, InputStream bytes) throws IOException;
+  }
 
   /** Reads the manifest alone. */
   public static Checkpoint read(Path folder) {
@@ -36,15 +41,11 @@ public record Checkpoint(Path folder, Manifest manifest) {
 
   /**
    * Lists the folder's files in a manifest, reading only those not shared with the previous one.
-   * Each is checked after its checksum was taken, so that the manifest vouches for no damage.
+   * Each is checked in the pass that takes its checksum, so that the manifest vouches for no
+   * damage.
    */
   public static Checkpoint seal(
-      Disk disk,
-      Path folder,
-      long cluster,
-      Mark mark,
-      @Nullable Checkpoint previous,
-      Consumer<Path> check) {
+      Disk disk, Path folder, long cluster, Mark mark, @Nullable Checkpoint previous, Check check) {
     Map<String, Manifest.File> before = new HashMap<>();
     if (previous != null) {
       previous.manifest.files().forEach(file -> before.put(file.path(), file));
@@ -58,8 +59,7 @@ public record Checkpoint(Path folder, Manifest manifest) {
           files.add(old);
         } else if (!path.equals(MANIFEST)) {
           disk.sync(file);
-          files.add(describe(folder, path));
-          check.accept(file);
+          files.add(Manifest.File.of(path, file, check));
         }
       }
     } catch (IOException e) {
@@ -95,8 +95,12 @@ public record Checkpoint(Path folder, Manifest manifest) {
   /** Whether all its files are as they were, and its store's tables pass their own checks. */
   public boolean isSound(Disk disk) {
     try {
-      verified().manifest.files().forEach(file -> disk.checkTable(folder.resolve(file.path())));
-      return true;
+      return manifest.files().stream()
+          .allMatch(
+              file ->
+                  file.equals(
+                      Manifest.File.of(
+                          file.path(), folder.resolve(file.path()), disk::checkStoreFile)));
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException _) {

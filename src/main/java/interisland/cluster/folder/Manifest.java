@@ -4,10 +4,12 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
+import interisland.base.store.Folders;
 import interisland.cluster.log.Mark;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * The table of contents of a checkpoint.
@@ -26,13 +29,17 @@ public record Manifest(long cluster, Mark mark, List<File> files) {
   public record File(String path, long size, int checksum) {
     /** Reads a file, to describe it under a path. */
     static File of(String path, Path place) {
+      return of(path, place, (_, _) -> {});
+    }
+
+    /** The same, and the check reads those very bytes. */
+    static File of(String path, Path place, Checkpoint.Check check) {
       CRC32C checksum = new CRC32C();
-      try (FileChannel in = FileChannel.open(place)) {
-        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(in.size(), 1, 256 << 10));
-        while (in.read(buffer.clear()) >= 0) {
-          checksum.update(buffer.flip());
-        }
-        return new File(path, in.position(), (int) checksum.getValue());
+      try (FileChannel channel = FileChannel.open(place)) {
+        InputStream bytes = new CheckedInputStream(Channels.newInputStream(channel), checksum);
+        check.read(place, bytes);
+        Folders.drain(bytes);
+        return new File(path, channel.position(), (int) checksum.getValue());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -3,9 +3,12 @@ package interisland.cluster.log;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.store.FiledValue;
 import interisland.base.store.Folders;
-import java.io.EOFException;
+import interisland.base.store.NotedWrites;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,14 +21,14 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The recent {@link Effects}, in files named after the position at which they start. They only save
- * time: whatever is lost, damaged or missing here is applied from the log instead. The state loop
- * writes, and any thread may read.
+ * The recent {@link Effects}, in files named after the position at which they start. Beside each is
+ * a folder of links to the store's files that hold its values. Effects only save time: whatever is
+ * lost, damaged or missing here is applied from the log instead. The state loop writes, and any
+ * thread may read.
  */
 public final class EffectLog {
   /** A read gives less only at the end. */
@@ -78,61 +81,103 @@ public final class EffectLog {
     return sum(first == null ? weights : weights.tailMap(first, false)) >= keptBytes;
   }
 
-  /** Notes the next stretch, which has no effects if it must be applied from the log. */
-  public void add(long from, @Nullable Effects effects, long weight) {
+  /** Keeps the next stretch's effects, whose filed values lie in the store's folder. */
+  public void add(Effects effects, Path store) {
     tolerantly(
         () -> {
-          if (newestBytes >= FILE_BYTES || weight >= FILE_BYTES) {
-            begin(from);
-          }
-          weights.merge(weights.lastKey(), weight, Long::sum);
-          if (effects != null) {
-            append(file(weights.lastKey()), effects);
-          }
+          weigh(effects.from(), effects.weight());
+          append(weights.lastKey(), effects, store);
         });
   }
 
-  /** Some whole frames, from the first that starts at or after a position. */
+  /** Notes that the next stretch must be applied from the log. */
+  public void addGap(long from, long weight) {
+    tolerantly(() -> weigh(from, weight));
+  }
+
+  private void weigh(long from, long weight) {
+    if (newestBytes >= FILE_BYTES || weight >= FILE_BYTES) {
+      begin(from);
+    }
+    weights.merge(weights.lastKey(), weight, Long::sum);
+  }
+
+  /** Some whole frames with their values, from the first that starts at or after a position. */
   public byte[] read(long position) {
     ByteWriter frames = new ByteWriter(0);
     Long first = weights.floorKey(position);
     for (long name : weights.tailMap(first == null ? 0 : first).keySet()) {
       if (frames.size() < READ_BYTES) {
-        var _ = quietly(() -> read(file(name), position, frames));
+        var _ = quietly(() -> read(name, position, frames));
       }
     }
     return frames.finish();
   }
 
-  private static void read(Path file, long position, ByteWriter frames) throws IOException {
-    try (FileChannel in = FileChannel.open(file)) {
+  private void read(long name, long position, ByteWriter frames) throws IOException {
+    try (FileChannel in = FileChannel.open(file(name))) {
       ByteBuffer header = ByteBuffer.allocate(Effects.HEADER_BYTES);
+      Path links = values(name);
       long size = in.size();
-      long start = 0;
-      long end = 0;
-      while (frames.size() + end - start < READ_BYTES
-          && in.read(header.clear(), end) == Effects.HEADER_BYTES
-          && Effects.lengthIn(header) >= Effects.HEADER_BYTES
-          && Effects.lengthIn(header) <= size - end) {
-        end += Effects.lengthIn(header);
-        start = Effects.fromIn(header) < position ? end : start;
-      }
-      int length = (int) (end - start);
-      int at = frames.extend(length);
-      ByteBuffer rest = ByteBuffer.wrap(frames.array(), at, length);
-      for (in.position(start); rest.hasRemaining(); ) {
-        if (in.read(rest) < 0) {
-          throw new EOFException();
+      for (long start = 0;
+          frames.size() < READ_BYTES && in.read(header.clear(), start) == Effects.HEADER_BYTES;
+          start += Effects.lengthIn(header)) {
+        int length = Effects.lengthIn(header);
+        int valueBytes = Effects.valueBytesIn(header);
+        if (length < Effects.HEADER_BYTES
+            || length > size - start
+            || Integer.compareUnsigned(valueBytes, NotedWrites.MAX_BYTES) > 0) {
+          return;
+        }
+        if (Effects.fromIn(header) >= position) {
+          int at = frames.extend(length + valueBytes);
+          Folders.read(in, start, ByteBuffer.wrap(frames.array(), at, length));
+          var _ = quietly(() -> copyValues(links, frames, at, length));
         }
       }
     }
   }
 
-  private void begin(long from) throws IOException {
+  /** Puts a frame's values behind it. {@link Effects#parse} checks both. */
+  private static void copyValues(Path links, ByteWriter frames, int start, int length)
+      throws IOException {
+    ByteReader in = new ByteReader(frames.array());
+    in.skip(start + Effects.HEADER_BYTES);
+    int at = start + length;
+    for (FiledValue value : Effects.readPlaces(in)) {
+      if (value.length() > frames.size() - at) {
+        return;
+      }
+      value.copy(links, frames.array(), at);
+      at += value.length();
+    }
+  }
+
+  /** A link keeps the values after the store has dropped their file, or the node has restarted. */
+  private void link(List<FiledValue> values, Path store, long name) throws IOException {
+    long linked = -1;
+    for (FiledValue value : values) {
+      if (value.file() == linked) {
+        continue;
+      }
+      linked = value.file();
+      Path links = values(name);
+      Path link = value.fileIn(links);
+      if (!Files.exists(link)) {
+        unsynced.add(Folders.create(links));
+        unsynced.add(folder);
+        Files.createLink(link, value.fileIn(store));
+      }
+      unsynced.add(link);
+    }
+  }
+
+  private void begin(long from) {
     for (long later : List.copyOf(weights.tailMap(from).keySet())) {
       weights.remove(later);
-      Files.deleteIfExists(file(later));
+      delete(later);
     }
+    Folders.delete(values(from));
     trim();
     unsynced.add(Folders.create(folder));
     weights.put(from, 0L);
@@ -143,19 +188,21 @@ public final class EffectLog {
   public void trim() {
     while (weights.headMap(keptAfter, true).size() > 1
         && sum(weights.tailMap(weights.firstKey(), false)) >= keptBytes) {
-      Path oldest = file(weights.pollFirstEntry().getKey());
-      environment.background().execute(() -> quietly(() -> Folders.delete(oldest)));
+      long oldest = weights.pollFirstEntry().getKey();
+      environment.background().execute(() -> quietly(() -> delete(oldest)));
     }
   }
 
-  private void append(Path file, Effects effects) throws IOException {
+  private void append(long name, Effects effects, Path store) throws IOException {
+    Path file = file(name);
     try (FileChannel out = FileChannel.open(file, CREATE, APPEND)) {
       for (ByteBuffer rest = effects.frame(); rest.hasRemaining(); ) {
         out.write(rest);
       }
     }
+    link(effects.values(), store, name);
     newestBytes += effects.length();
-    unsyncedBytes += effects.length();
+    unsyncedBytes += effects.size();
     unsynced.add(file);
     if (unsyncedBytes >= SYNC_BYTES) {
       List<Path> paths = List.copyOf(unsynced);
@@ -182,7 +229,7 @@ public final class EffectLog {
     try {
       work.run();
       return true;
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException | MalformedException e) {
       LOG.debug("some effects were not kept", e);
       return false;
     }
@@ -190,6 +237,15 @@ public final class EffectLog {
 
   private static long sum(NavigableMap<Long, Long> some) {
     return some.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private void delete(long from) {
+    Folders.delete(values(from));
+    Folders.delete(file(from));
+  }
+
+  private Path values(long from) {
+    return folder.resolve(file(from).getFileName() + "-values");
   }
 
   private Path file(long from) {

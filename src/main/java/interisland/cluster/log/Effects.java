@@ -2,9 +2,11 @@ package interisland.cluster.log;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.store.FiledValue;
 import interisland.base.store.NotedWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -12,45 +14,110 @@ import java.util.zip.CRC32C;
  * What a stretch of committed entries did to the state. Redoing that is quicker than applying the
  * entries, and gives the same state on any node that stands at its start.
  *
- * <p>A frame is its length, a CRC-32C of the cluster and the rest, the format (1), the position
- * before the stretch (4, 4, 1 and 8 bytes), the mark after it, the store's writes after their
- * length, and the machine's own changes.
+ * <p>A frame is its length, a CRC-32C of the cluster and the rest, the format (2), the position
+ * before the stretch and the size of its filed values (4, 4, 1, 8 and 4 bytes). Then come the
+ * places of those values, the mark after the stretch, the store's writes after their length, and
+ * the machine's own changes. On disk a frame stands alone, since the store has written the values.
+ * In a message they follow it.
  *
+ * @param values where the node that made the frame has the values that the stretch filed
  * @param bytes holds the frame, perhaps among others
  */
-public record Effects(long from, Mark to, byte[] bytes, int start, int length, int writesAt) {
-  static final int HEADER_BYTES = 17;
+public record Effects(
+    long from,
+    Mark to,
+    List<FiledValue> values,
+    byte[] bytes,
+    int start,
+    int length,
+    int writesAt) {
+  static final int HEADER_BYTES = 21;
+
   private static final int CHECKED_FROM = 8;
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final long WEIGHT_OF_A_WRITE = 160;
 
-  public static Effects of(long cluster, long from, Mark to, ByteWriter writes, byte[] changes) {
-    byte[] header = to.write(new ByteWriter().u64(0).u8(FORMAT).u64(from)).toBytes();
-    byte[] size = new ByteWriter().varint(writes.size()).toBytes();
-    int length = header.length + size.length + writes.size() + changes.length;
-    ByteBuffer frame = ByteBuffer.allocate(length);
-    frame.put(header).put(size).put(writes.array(), 0, writes.size()).put(changes);
+  /** A filed value is only copied, which is this many times quicker than redoing other bytes. */
+  private static final int FILED_BYTES_A_BYTE = 8;
+
+  public static Effects of(
+      long cluster,
+      long from,
+      Mark to,
+      List<FiledValue> values,
+      ByteWriter writes,
+      byte[] changes) {
+    return of(
+        cluster,
+        from,
+        to,
+        values,
+        ByteBuffer.wrap(new ByteWriter().varint(writes.size()).toBytes()),
+        ByteBuffer.wrap(writes.array(), 0, writes.size()),
+        ByteBuffer.wrap(changes));
+  }
+
+  private static Effects of(
+      long cluster, long from, Mark to, List<FiledValue> values, ByteBuffer... contents) {
+    ByteWriter header =
+        new ByteWriter().u64(0).u8(FORMAT).u64(from).u32(size(values)).varint(values.size());
+    values.forEach(value -> value.write(header));
+    to.write(header);
+    int length = header.size();
+    for (ByteBuffer part : contents) {
+      length += part.remaining();
+    }
+    ByteBuffer frame = ByteBuffer.allocate(length).put(header.array(), 0, header.size());
+    for (ByteBuffer part : contents) {
+      frame.put(part);
+    }
     frame.putInt(0, length).putInt(Integer.BYTES, checksum(cluster, frame.array(), 0, length));
-    return new Effects(from, to, frame.array(), 0, length, header.length);
+    return new Effects(from, to, List.copyOf(values), frame.array(), 0, length, header.size());
+  }
+
+  /** The same effects, for a node that has filed their values in other places. */
+  public Effects withValuesAt(long cluster, List<FiledValue> places) {
+    return places.equals(values)
+        ? this
+        : of(cluster, from, to, places, ByteBuffer.wrap(bytes, writesAt, end() - writesAt));
   }
 
   /**
-   * The frames that lie end to end, but for those that are damaged or of another cluster or format.
+   * The frames that lie end to end, each before its values, but for those that are damaged or of
+   * another cluster or format.
    */
   public static List<Effects> parse(long cluster, byte[] frames) {
     List<Effects> all = new ArrayList<>();
-    for (int at = 0, length; frames.length - at >= HEADER_BYTES; at += length) {
-      ByteReader in = new ByteReader(frames);
-      in.skip(at);
-      length = in.u32();
-      if (length < HEADER_BYTES || length > frames.length - at) {
+    for (int at = 0; frames.length - at >= HEADER_BYTES; ) {
+      ByteBuffer header = ByteBuffer.wrap(frames).slice(at, HEADER_BYTES);
+      int length = lengthIn(header);
+      int valueBytes = valueBytesIn(header);
+      if (length < HEADER_BYTES || valueBytes < 0 || valueBytes > frames.length - at - length) {
         break;
       }
-      if (in.u32() == checksum(cluster, frames, at, length) && in.u8() == FORMAT) {
-        all.add(new Effects(in.u64(), Mark.read(in), frames, at, length, in.position()));
+      if (header.getInt(Integer.BYTES) == checksum(cluster, frames, at, length)
+          && header.get(CHECKED_FROM) == FORMAT) {
+        ByteReader in = new ByteReader(frames);
+        in.skip(at + HEADER_BYTES);
+        List<FiledValue> values = readPlaces(in);
+        Effects effects =
+            new Effects(fromIn(header), Mark.read(in), values, frames, at, length, in.position());
+        if (effects.hasItsValues()) {
+          all.add(effects);
+        }
       }
+      at += length + valueBytes;
     }
     return all;
+  }
+
+  /** Reads what follows a frame's header. */
+  static List<FiledValue> readPlaces(ByteReader in) {
+    List<FiledValue> places = new ArrayList<>();
+    for (int left = in.count(in.remaining()); left > 0; left--) {
+      places.add(FiledValue.read(in));
+    }
+    return places;
   }
 
   static int lengthIn(ByteBuffer header) {
@@ -61,8 +128,26 @@ public record Effects(long from, Mark to, byte[] bytes, int start, int length, i
     return header.getLong(CHECKED_FROM + 1);
   }
 
-  /** What redoing it costs, in bytes of large writes. */
+  static int valueBytesIn(ByteBuffer header) {
+    return header.getInt(HEADER_BYTES - Integer.BYTES);
+  }
+
+  /** Its size in a message. */
+  public int size() {
+    return length + size(values);
+  }
+
+  /** What it costs to fetch and redo, in bytes. */
   public long weight() {
+    return weightOfFrame() + size(values);
+  }
+
+  /** What it costs to redo from the node's own disk, in the same unit. */
+  public long ownWeight() {
+    return weightOfFrame() + size(values) / FILED_BYTES_A_BYTE;
+  }
+
+  private long weightOfFrame() {
     ByteReader in = contents();
     int writes = in.skip(in.count(in.remaining()));
     return length + WEIGHT_OF_A_WRITE * NotedWrites.count(bytes, writes, in.position());
@@ -77,6 +162,41 @@ public record Effects(long from, Mark to, byte[] bytes, int start, int length, i
     ByteReader in = new ByteReader(bytes);
     in.skip(writesAt);
     return in;
+  }
+
+  /** Where the frame ends in its bytes. */
+  public int end() {
+    return start + length;
+  }
+
+  /** The filed values of effects that were parsed. */
+  public List<byte[]> copyValues() {
+    List<byte[]> copies = new ArrayList<>();
+    int at = end();
+    for (FiledValue value : values) {
+      copies.add(Arrays.copyOfRange(bytes, at, at + value.length()));
+      at += value.length();
+    }
+    return copies;
+  }
+
+  private boolean hasItsValues() {
+    int at = end();
+    for (FiledValue value : values) {
+      if (!value.isAt(bytes, at)) {
+        return false;
+      }
+      at += value.length();
+    }
+    return true;
+  }
+
+  private static int size(List<FiledValue> values) {
+    int bytes = 0;
+    for (FiledValue value : values) {
+      bytes += value.length();
+    }
+    return bytes;
   }
 
   private static int checksum(long cluster, byte[] frames, int at, int length) {

@@ -1,5 +1,7 @@
 package interisland.cluster.log;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -40,10 +42,10 @@ public interface ReplicatedMachine {
   }
 
   /**
-   * Reads back a file that a checkpoint's task wrote, and throws {@link
+   * Reads back the bytes of a file that a checkpoint's task wrote, and throws {@link
    * interisland.base.codec.MalformedException} if it is damaged. Any thread may call.
    */
-  default void check(Path file) {}
+  default void check(Path file, InputStream bytes) throws IOException {}
 
   /**
    * Takes on a checkpoint, at start or to catch up. The store already holds it. A large file is not

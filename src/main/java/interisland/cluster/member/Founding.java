@@ -201,7 +201,7 @@ public final class Founding {
     byte[] ancestry =
         mark.write(new ByteWriter().u64(from == null ? 0 : from.manifest().cluster())).toBytes();
     long cluster = new ByteReader(Sha256.of(ancestry, digest)).u64() | 1;
-    return data.begin(Checkpoint.seal(disk, folder, cluster, mark, null, disk::checkTable))
+    return data.begin(Checkpoint.seal(disk, folder, cluster, mark, null, disk::checkStoreFile))
         .folder();
   }
 

@@ -132,7 +132,7 @@ public final class Salvage {
         .filter(file -> !file.equals(from.store()))
         .forEach(file -> Folders.copy(file, folder.resolve(file.getFileName())));
     Manifest old = from.manifest();
-    return Checkpoint.seal(disk, folder, old.cluster(), old.mark(), null, disk::checkTable);
+    return Checkpoint.seal(disk, folder, old.cluster(), old.mark(), null, disk::checkStoreFile);
   }
 
   private LogStore log(Checkpoint checkpoint) {

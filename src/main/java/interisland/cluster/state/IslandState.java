@@ -20,6 +20,8 @@ import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,8 +242,8 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
-  public void check(Path file) {
-    ZoneTables.check(file);
+  public void check(Path file, InputStream bytes) throws IOException {
+    ZoneTables.check(file, bytes);
   }
 
   private void flush() {

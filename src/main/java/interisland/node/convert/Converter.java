@@ -41,7 +41,8 @@ public final class Converter {
           convert(name, disk, old, Folders.create(draft));
           Mark mark = old.manifest().mark();
           Checkpoint made =
-              Checkpoint.seal(disk, draft, old.manifest().cluster(), mark, old, disk::checkTable);
+              Checkpoint.seal(
+                  disk, draft, old.manifest().cluster(), mark, old, disk::checkStoreFile);
           try (Store store = disk.openCopy(made.store(), disk.root().resolve("read-back"))) {
             IslandState state = Offline.island(name, store, Curves.REAL, 0).state();
             state.restore(draft, mark.position(), mark.voters());

@@ -17,6 +17,7 @@ final class Steps {
           new HidingStep(), //
           new DeedsStep(), //
           new TimelineStep(), //
+          new HistoryStep(), //
           new RelayStep());
 
   private Steps() {}

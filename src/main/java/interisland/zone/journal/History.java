@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Each zone's transactions, in the replicated store. They are kept in blocks, keyed by their last
  * sequence, and each block has a small header apart, so that a search reads no transactions. A
- * large transaction has a block to itself, and its pieces are kept one by one.
+ * large transaction has a block to itself, and its pieces are kept one by one. The store files
+ * blocks and pieces, so each is written to disk once.
  */
 final class History {
   /** A block is closed before it passes this size, so finding a head replays little. */
@@ -40,8 +41,8 @@ final class History {
 
   static final int EXTENTS = 0;
   static final int HEADERS = 1;
-  static final int BLOCKS = 2;
-  static final int PIECES = 3;
+  static final int BLOCKS = Keyspace.FILED;
+  static final int PIECES = Keyspace.FILED + 1;
 
   /** These only guide a sender, so it does no harm that an earlier version wrote none. */
   static final int SURCHARGES = 4;

@@ -158,7 +158,22 @@ public final class MemoryDisk implements Disk {
   @Override
   public Store openCopy(@Nullable Path saved, Path working) {
     needRoom();
-    return new Handle(saved == null ? new MemoryStore() : MemoryStore.load(saved));
+    Store rows = new Handle(saved == null ? new MemoryStore() : MemoryStore.load(saved));
+    Folders.delete(working);
+    Folders.create(working);
+    try {
+      for (Path file : saved == null ? List.<Path>of() : Folders.list(saved)) {
+        Path shared = working.resolve(file.getFileName().toString());
+        if (ValueFiles.isOne(file) && file.getFileSystem().equals(shared.getFileSystem())) {
+          Files.createLink(shared, file);
+        } else if (ValueFiles.isOne(file)) {
+          Files.copy(file, shared);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new FilingStore(rows, this, working);
   }
 
   @Override

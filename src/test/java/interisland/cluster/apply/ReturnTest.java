@@ -12,6 +12,8 @@ import interisland.cluster.member.SimulatedIsland.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,12 +62,34 @@ class ReturnTest {
   @ValueSource(ints = {0, 2, 5, 8, 12, 20, 300, 9000})
   void damagedEffectsOnlyCostTime(int offset) throws IOException {
     Node follower = miss();
-    Path file = Folders.list(effects(island.leader())).getLast();
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[offset] ^= 0x40;
-    Files.write(file, bytes);
+    flip(lastOf(effects(island.leader()), Files::isRegularFile), offset);
     follower.start();
     island.assertConverges();
+  }
+
+  @Test
+  void ownEffectsWhoseValuesAreDamagedOrLostOnlyCostTime() throws IOException {
+    island.write(island.leader(), MISSED);
+    island.run(1000);
+    List<Node> followers = island.followers();
+    followers.forEach(Node::kill);
+    Folders.delete(lastOf(effects(followers.getFirst()), Files::isDirectory));
+    flip(lastOf(lastOf(effects(followers.getLast()), Files::isDirectory), _ -> true), 3010);
+    followers.forEach(Node::start);
+    island.assertConverges();
+    assertThat(followers).allMatch(node -> node.machine.restores == 1);
+  }
+
+  @Test
+  void aNodeKeepsTheLeadersEffectsWithTheirValues() {
+    Node follower = miss();
+    follower.start();
+    island.assertConverges();
+    island.nodes.forEach(Node::kill);
+    follower.start();
+    island.run(1000);
+    assertThat(follower.machine.work).isZero();
+    assertThat(follower.machine.count).isGreaterThan(MISSED - FEW);
   }
 
   @Test
@@ -116,6 +140,16 @@ class ReturnTest {
     follower.kill();
     island.write(island.leader(), MISSED);
     return follower;
+  }
+
+  private static Path lastOf(Path folder, Predicate<Path> kind) {
+    return Folders.list(folder).stream().filter(kind).toList().getLast();
+  }
+
+  private static void flip(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 0x40;
+    Files.write(file, bytes);
   }
 
   private static Path effects(Node node) {

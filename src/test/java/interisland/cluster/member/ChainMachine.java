@@ -75,7 +75,12 @@ public final class ChainMachine implements ReplicatedMachine {
   }
 
   public boolean holds(long number) {
-    return store.get(Keyspace.GATEWAY.key(1).u64(number).toBytes()) != null;
+    return Arrays.equals(store.get(key(number)), key(number));
+  }
+
+  /** One command in three has a filed row. */
+  private static byte[] key(long number) {
+    return Keyspace.GATEWAY.key(number % 3 == 0 ? Keyspace.FILED : 1).u64(number).toBytes();
   }
 
   /** Returns the command's number. */
@@ -92,7 +97,7 @@ public final class ChainMachine implements ReplicatedMachine {
     count++;
     work++;
     changedBytes += command.length;
-    store.put(Keyspace.GATEWAY.key(1).u64(number).toBytes(), new byte[0]);
+    store.put(key(number), key(number));
     if (failsOn.test(number)) {
       throw new IllegalStateException("command " + number + " is half applied");
     }

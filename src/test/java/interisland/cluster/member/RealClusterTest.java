@@ -262,7 +262,8 @@ class RealClusterTest {
       damage(tables(saved).getFirst());
       assertThatThrownBy(
               () ->
-                  Checkpoint.seal(disk, saved, 1, new Mark(1, 1, members), null, disk::checkTable))
+                  Checkpoint.seal(
+                      disk, saved, 1, new Mark(1, 1, members), null, disk::checkStoreFile))
           .isInstanceOf(DamagedException.class);
     }
   }

@@ -2,7 +2,6 @@ package interisland.zone.journal;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.zone.delta.ScriptReader;
 import com.sun.management.ThreadMXBean;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
@@ -14,6 +13,7 @@ import interisland.dns.Serials;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.delta.DeltaCodec;
+import interisland.zone.delta.ScriptReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,0 +1,68 @@
+package interisland.base.store;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * Where a value lies among a store's {@link ValueFiles}. Places differ from node to node, so no
+ * command may see one.
+ *
+ * @param file the number of the file
+ * @param checksum the CRC-32C of the value's length and bytes
+ */
+public record FiledValue(long file, long offset, int length, int checksum) {
+  public static FiledValue read(ByteReader in) {
+    return new FiledValue(in.varint(), in.count(Integer.MAX_VALUE), in.count(1 << 30), in.u32());
+  }
+
+  public ByteWriter write(ByteWriter out) {
+    return out.varint(file).varint(offset).varint(length).u32(checksum);
+  }
+
+  static int checksum(byte[] bytes, int at, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(new ByteWriter(Integer.BYTES).u32(length).finish());
+    crc.update(bytes, at, length);
+    return (int) crc.getValue();
+  }
+
+  /** Whether the array holds this value at that place. */
+  public boolean isAt(byte[] bytes, int at) {
+    return length <= bytes.length - at && checksum(bytes, at, length) == checksum;
+  }
+
+  public Path fileIn(Path folder) {
+    return ValueFiles.path(folder, file);
+  }
+
+  /** Copies the value from its file in the folder, and leaves it to the caller to check it. */
+  public void copy(Path folder, byte[] into, int at) throws IOException {
+    try (FileChannel in = FileChannel.open(fileIn(folder))) {
+      Folders.read(in, offset, ByteBuffer.wrap(into, at, length));
+    }
+  }
+
+  /** Throws {@link DamagedException} unless the folder has the value as it was written. */
+  byte[] load(Path folder) {
+    byte[] value = new byte[length];
+    try {
+      copy(folder, value, 0);
+    } catch (EOFException | NoSuchFileException e) {
+      throw new DamagedException(fileIn(folder) + " is missing, or ends early", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + fileIn(folder), e);
+    }
+    if (!isAt(value, 0)) {
+      throw ValueFiles.damaged(fileIn(folder));
+    }
+    return value;
+  }
+}
