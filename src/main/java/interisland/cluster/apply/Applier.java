@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,21 +45,8 @@ public final class Applier {
     void failed(LogStore source, RuntimeException cause);
   }
 
-  /** While work goes on, checkpoints that are not asked for take at most a tenth of the time. */
-  private static final int REST_PER_CHECKPOINT = 9;
-
-  private static final long LULL_MS = 2000;
-
-  /** In a lull a checkpoint is due at this share of the usual work. */
-  private static final int LULL_DIVISOR = 4;
-
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
-  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private static final long RULING_MS = 100;
-
-  /** What an entry costs to replay besides its bytes, as bytes. */
-  private static final int ENTRY_OVERHEAD = 256;
 
   private final DataFolder data;
   private final Environment environment;
@@ -72,6 +58,7 @@ public final class Applier {
   private final Witnesses witnesses;
   private final EffectLog effects;
   private final Stretches stretches;
+  private final CheckpointSchedule schedule;
   private final Listener listener;
   private final AtomicBoolean stepDue = new AtomicBoolean();
   private volatile @Nullable LogStore newestLog;
@@ -83,19 +70,8 @@ public final class Applier {
 
   private @Nullable LogStore log;
   private boolean sound;
-  private long bytesSinceCheckpoint;
-  private long savedReplayNanos;
   private volatile @Nullable Return returning;
-  private boolean watchingForLull;
-  private boolean lull;
-  private long checkpointed;
-  private long wanted;
-  private long restUntilNanos;
-  private boolean writing;
   private boolean awaitingRuling;
-
-  /** The last checkpoint could not be written. Only another clears the alarm. */
-  private boolean failed;
 
   public Applier(
       DataFolder data,
@@ -118,7 +94,8 @@ public final class Applier {
     this.listener = listener;
     effects = new EffectLog(data.effects(), environment);
     stretches = new Stretches(state, effects);
-    restUntilNanos = environment.state().nanos();
+    schedule =
+        new CheckpointSchedule(policy, environment.state(), stretches::replayNanos, this::wake);
   }
 
   public long applied() {
@@ -207,7 +184,7 @@ public final class Applier {
                 LogStore source = log;
                 if (source != null && sound && returned && source.equals(newestLog)) {
                   // A start must not redo the effects of the first time.
-                  wanted = Math.max(wanted, applied);
+                  schedule.want(applied);
                   guarded(
                       source,
                       () -> restore(new Checkpoint(pin.folder(), pin.manifest()).glanced()));
@@ -228,7 +205,7 @@ public final class Applier {
         .state()
         .execute(
             () -> {
-              wanted = Math.max(wanted, position);
+              schedule.want(position);
               wake();
             });
   }
@@ -236,7 +213,7 @@ public final class Applier {
   private void follow(LogStore source, Checkpoint checkpoint) {
     log = source;
     failures.follow(source);
-    checkpointed = checkpoint.position();
+    schedule.found(checkpoint.position());
     if (!sound || applied < checkpoint.position()) {
       try {
         guarded(source, () -> take(source, checkpoint));
@@ -255,9 +232,8 @@ public final class Applier {
     state.restore(checkpoint);
     state.store().onDamage(this::damaged);
     applied = checkpoint.position();
-    bytesSinceCheckpoint = 0;
     stretches.restored();
-    savedReplayNanos = stretches.replayNanos();
+    schedule.restored();
     sound = true;
     if (returned) {
       proposer.restored(state.mark().voters());
@@ -313,9 +289,7 @@ public final class Applier {
       returning = null;
       returned = true;
       proposer.restored(state.mark().voters());
-      // Its code is yet to be compiled, and it has lookups to answer.
-      restUntilNanos = environment.state().nanos() + Math.min(dueNanos(), unsavedNanos());
-      watchForLull();
+      schedule.returned();
     }
     return returned || way.hasGapAfter(applied);
   }
@@ -385,7 +359,7 @@ public final class Applier {
       }
       case SKIP -> {
         passed(entry, state.skip(entry), start);
-        wanted = Math.max(wanted, applied);
+        schedule.want(applied);
       }
       case APPLY -> {
         ReplicatedState.Outcome outcome;
@@ -407,9 +381,8 @@ public final class Applier {
 
   private void passed(LogRecord entry, ReplicatedState.Outcome outcome, long start) {
     applied = entry.position();
-    bytesSinceCheckpoint += entry.operation().length + ENTRY_OVERHEAD;
     stretches.applied(environment.state().nanos() - start);
-    watchForLull();
+    schedule.applied(entry.operation().length);
     failures.applied(applied, outcome);
     witnesses.applied();
     if (returned) {
@@ -433,102 +406,35 @@ public final class Applier {
   }
 
   private boolean isCheckpointDue() {
-    if (writing || applied <= checkpointed) {
-      return false;
-    }
-    boolean large = bytesSinceCheckpoint >= policy.logBytes() || unsavedNanos() >= dueNanos();
     // An island that has shrunk to two members or one needs second copies from now on.
     boolean uncopied =
         !state.mark().canRefill() && requireNonNull(newestCheckpoint).manifest().mark().canRefill();
-    return (wanted > checkpointed && applied >= wanted)
-        || ((large || lull || failed || uncopied)
-            && returned
-            && environment.state().nanos() - restUntilNanos >= 0);
-  }
-
-  private long unsavedNanos() {
-    return stretches.replayNanos() - savedReplayNanos;
-  }
-
-  private long dueNanos() {
-    return policy.replayMs() * 1_000_000;
+    return schedule.isDue(applied, returned, uncopied);
   }
 
   private void checkpoint() {
     long start = environment.state().nanos();
-    long bytes = bytesSinceCheckpoint;
     stretches.end();
-    long nanos = stretches.replayNanos();
-    lull = false;
     Path folder = data.newScratch("checkpoint");
-    Checkpoint previous = newestCheckpoint;
-    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, previous, sharesFiles);
-    writing = true;
-    failed = false;
-    environment
-        .background()
-        .execute(
-            () -> {
-              try {
-                Checkpoint sealed = writer.get();
-                data.twins().add(sealed);
-                environment.raft().execute(() -> listener.checkpointed(sealed, bytes));
-                environment
-                    .state()
-                    .execute(
-                        () -> {
-                          checkpointed = Math.max(checkpointed, sealed.position());
-                          bytesSinceCheckpoint = Math.max(0, bytesSinceCheckpoint - bytes);
-                          savedReplayNanos = Math.max(savedReplayNanos, nanos);
-                          rest((environment.state().nanos() - start) * REST_PER_CHECKPOINT);
-                        });
-              } catch (UncheckedIOException e) {
-
-                environment
-                    .state()
-                    .execute(
-                        () -> {
-                          wanted = 0;
-                          failed = true;
-                          rest(RETRY_NANOS);
-                        });
-                environment.raft().execute(() -> listener.checkpointFailed(e));
-                data.discard(folder, environment.background());
-                if (e instanceof DamagedException damage) {
-                  damaged(damage);
-                }
-              }
-            });
+    Supplier<Checkpoint> writer = state.beginCheckpoint(folder, newestCheckpoint, sharesFiles);
+    CheckpointSchedule.Attempt attempt = schedule.begun(start);
+    environment.background().execute(() -> write(writer, folder, attempt));
   }
 
-  /** Once a burst is over, a checkpoint spares every later start its effects. */
-  private void watchForLull() {
-    if (watchingForLull || unsavedNanos() < dueNanos() / LULL_DIVISOR) {
-      return;
+  /** Runs in the background. */
+  private void write(Supplier<Checkpoint> writer, Path folder, CheckpointSchedule.Attempt attempt) {
+    try {
+      Checkpoint sealed = writer.get();
+      data.twins().add(sealed);
+      environment.raft().execute(() -> listener.checkpointed(sealed, attempt.logBytes()));
+      environment.state().execute(() -> schedule.written(attempt, sealed.position()));
+    } catch (UncheckedIOException e) {
+      environment.state().execute(schedule::failed);
+      environment.raft().execute(() -> listener.checkpointFailed(e));
+      data.discard(folder, environment.background());
+      if (e instanceof DamagedException damage) {
+        damaged(damage);
+      }
     }
-    watchingForLull = true;
-    long before = stretches.replayNanos();
-    environment
-        .state()
-        .schedule(
-            LULL_MS,
-            () -> {
-              watchingForLull = false;
-              long least = dueNanos() / LULL_DIVISOR;
-              if (writing || stretches.replayNanos() - before > least / REST_PER_CHECKPOINT) {
-                watchForLull();
-              } else if (unsavedNanos() >= least) {
-                lull = true;
-                restUntilNanos = environment.state().nanos();
-                wake();
-              }
-            });
-  }
-
-  private void rest(long nanos) {
-    writing = false;
-    restUntilNanos = environment.state().nanos() + nanos;
-    wake();
-    environment.state().schedule(nanos / 1_000_000 + 1, this::wake);
   }
 }
