@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.ZoneEditor;
+import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
