@@ -50,7 +50,6 @@ public final class Applier {
 
   private final DataFolder data;
   private final Environment environment;
-  private final CheckpointPolicy policy;
   private final ReplicatedState state;
   private final Proposer proposer;
   private final FailedEntries failures;
@@ -85,7 +84,6 @@ public final class Applier {
       Listener listener) {
     this.data = data;
     this.environment = environment;
-    this.policy = policy;
     this.state = state;
     this.proposer = proposer;
     this.failures = failures;
@@ -164,6 +162,7 @@ public final class Applier {
   /** From the raft loop. */
   public void published(Checkpoint checkpoint) {
     newestCheckpoint = checkpoint;
+    schedule.published(checkpoint.manifest());
   }
 
   /** From the raft loop. */

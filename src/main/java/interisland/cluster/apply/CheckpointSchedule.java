@@ -2,6 +2,7 @@ package interisland.cluster.apply;
 
 import interisland.base.time.Loop;
 import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.folder.Manifest;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -27,6 +28,9 @@ final class CheckpointSchedule {
   private final Loop loop;
   private final LongSupplier replayNanos;
   private final Runnable wake;
+
+  /** How much redoing makes a checkpoint due. */
+  private volatile long dueNanos;
 
   private long checkpointed;
   private long wanted;
@@ -59,6 +63,11 @@ final class CheckpointSchedule {
     checkpointed = position;
   }
 
+  /** The next checkpoint will be about as large as this one. Any thread may call. */
+  void published(Manifest newest) {
+    dueNanos = policy.replayNanos(newest.bytesToWrite());
+  }
+
   /** The state has gone back to a checkpoint. */
   void restored() {
     unsavedLogBytes = 0;
@@ -67,7 +76,7 @@ final class CheckpointSchedule {
 
   /** The node has caught up. Its code is yet to be compiled, and it has lookups to answer. */
   void returned() {
-    restUntilNanos = loop.nanos() + Math.min(dueNanos(), unsavedNanos());
+    restUntilNanos = loop.nanos() + Math.min(dueNanos, unsavedNanos());
     watchForLull();
   }
 
@@ -92,7 +101,7 @@ final class CheckpointSchedule {
     if (writing || applied <= checkpointed) {
       return false;
     }
-    boolean large = unsavedLogBytes >= policy.logBytes() || unsavedNanos() >= dueNanos();
+    boolean large = unsavedLogBytes >= policy.logBytes() || unsavedNanos() >= dueNanos;
     return (wanted > checkpointed && applied >= wanted)
         || ((large || lull || failed || outdated)
             && returned
@@ -122,7 +131,7 @@ final class CheckpointSchedule {
 
   /** Once a burst is over, a checkpoint spares every later start its effects. */
   private void watchForLull() {
-    long least = dueNanos() / LULL_DIVISOR;
+    long least = dueNanos / LULL_DIVISOR;
     if (watchingForLull || unsavedNanos() < least) {
       return;
     }
@@ -151,9 +160,5 @@ final class CheckpointSchedule {
 
   private long unsavedNanos() {
     return replayNanos.getAsLong() - savedReplayNanos;
-  }
-
-  private long dueNanos() {
-    return policy.replayMs() * 1_000_000;
   }
 }

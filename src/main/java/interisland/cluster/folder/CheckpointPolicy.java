@@ -2,10 +2,23 @@ package interisland.cluster.folder;
 
 /**
  * When a node writes a checkpoint: once the log since the last has this many bytes, or a start
- * would need about this long to get through it.
+ * would need about {@link #replayNanos} to get through it.
  *
+ * @param replayMs the least that {@link #replayNanos} gives
  * @param keptLogBytes how much older log to keep for a peer that comes back
  */
 public record CheckpointPolicy(long logBytes, long replayMs, long keptLogBytes) {
-  public static final CheckpointPolicy DEFAULT = new CheckpointPolicy(32 << 20, 750, 128 << 20);
+  public static final CheckpointPolicy DEFAULT = new CheckpointPolicy(32 << 20, 200, 128 << 20);
+
+  private static final int REPLAY_NANOS_A_BYTE = 7;
+  private static final long MAX_REPLAY_NANOS = 4_000_000_000L;
+
+  /**
+   * How much redoing is worth a checkpoint that writes this many bytes. It grows with them, so that
+   * the bytes written for each change do not.
+   */
+  public long replayNanos(long checkpointBytes) {
+    return Math.max(
+        replayMs * 1_000_000, Math.min(checkpointBytes * REPLAY_NANOS_A_BYTE, MAX_REPLAY_NANOS));
+  }
 }

@@ -74,7 +74,7 @@ public record Manifest(long cluster, Mark mark, List<File> files) {
   }
 
   /** About what another checkpoint would take: the store's tables are shared, the rest is not. */
-  long bytesToWrite() {
+  public long bytesToWrite() {
     return files.stream()
         .filter(file -> !file.path().startsWith(Checkpoint.STORE + "/"))
         .mapToLong(File::size)
