@@ -18,6 +18,7 @@ final class Steps {
           new DeedsStep(), //
           new TimelineStep(), //
           new HistoryStep(), //
+          new VersionsStep(), //
           new RelayStep());
 
   private Steps() {}

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import interisland.dtn.stream.Echo;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -150,7 +149,7 @@ final class Heartbeats {
     long last = replica.time() - feed.state.beatAt.ageMs(replica);
     long earliest = Math.max(0, Math.max(feed.state.datedAt, last));
     feed.state.beatAt = Moment.of(earliest, replica);
-    long stated = Echo.believed(beat.time(), earliest, replica);
+    long stated = Math.min(beat.time(), earliest);
     long time = topology.get().believed(feed.origin, stated, arrivedAt);
     context.editor().setConfirmedAt(feed.origin, time);
     feed.state.aheadMs = Math.max(0, beat.time() - time);
@@ -192,8 +191,11 @@ final class Heartbeats {
         sorted.forgotten.add(old);
       }
       if (keepsForks && isOnlyCopy(feed, old, sorted.forgotten.contains(old))) {
-        // It may be the only copy of its changes, so only an adoption lets it go.
+        // It may be the only copy of its changes, so it is set aside.
         feed.state.forkedPartials.add(old.apex());
+        if (!sorted.forgotten.contains(old) && Branches.onlyLacksStamp(feed, old)) {
+          feed.state.doubted.put(old.apex(), old);
+        }
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
       }
       replicas.letGo(feed, old);

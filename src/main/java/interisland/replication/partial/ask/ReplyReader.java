@@ -3,12 +3,12 @@ package interisland.replication.partial.ask;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Page;
 import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Serials;
-import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.LastShown;
 import interisland.replication.feed.Floors;
@@ -192,7 +192,7 @@ final class ReplyReader {
 
   private void take(Origin origin, Reply reply) {
     long writtenAfter = transport.writtenAfter(origin.island, reply.extras().echo());
-    long confirmedAt = believed(origin, Echo.believed(reply.time(), writtenAfter, replica));
+    long confirmedAt = believed(origin, Math.min(reply.time(), writtenAfter));
     long aheadMs = Math.max(0, reply.time() - confirmedAt);
     noteAhead(origin, aheadMs);
     reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
@@ -285,7 +285,7 @@ final class ReplyReader {
       replica
           .alarms()
           .report(
-              "foreign-zone",
+              AlarmKind.FOREIGN_ZONE,
               origin.island,
               "it replied for zone " + section.apex() + ", which is not under its suffixes here");
     }
