@@ -18,7 +18,10 @@ class CheckpointScheduleTest {
   void largerZonesAreWrittenLessOften(long megabytes, long dueMs) {
     CheckpointSchedule schedule =
         new CheckpointSchedule(
-            CheckpointPolicy.DEFAULT, new Scheduler(), () -> replayMs * 1_000_000, () -> {});
+            CheckpointPolicy.DEFAULT,
+            new Scheduler().newHost(),
+            () -> replayMs * 1_000_000,
+            () -> {});
     schedule.published(
         new Manifest(
             1,
