@@ -5,17 +5,19 @@ import subprocess
 import time
 from argparse import Namespace
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
-from harness import command, day, drain, steady
+from harness import command, day, drain, network, steady
 from harness.lab import Lab
-from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
+from harness.load import ATTEMPTS, Figures, threads_for, workload_options
 from harness.machine import Failure, Layout, await_true, pinned
 from harness.peer import Peers
 from harness.primary import Primary
 from harness.workload import Workload, records
 
 OURS = "interisland"
+SOCKETS = "sockets"
 UPDATES = 1_000_000
 UPDATES_OUTSTANDING = 1000
 
@@ -24,19 +26,33 @@ def _layout(options: Namespace) -> Layout:
     return Layout.of(options.cpus, options.cores, options.threads or steady.THREADS)
 
 
+def _resolved(system: str, options: Namespace) -> tuple[str, Namespace]:
+    """The system `sockets` is ours on the same network as the others, but without AF_XDP."""
+    if system != SOCKETS:
+        return system, options
+    return OURS, Namespace(**vars(options) | {"xdp": False, "veth": options.veth or options.xdp})
+
+
+@contextmanager
 def _island(
     system: str, options: Namespace, workload: Workload, home: Path, at_origin: bool = False
-) -> Lab | Peers:
+) -> Iterator[Lab | Peers]:
     """The island that is measured gets the nodes' processors."""
     layout = _layout(options)
-    if system == OURS:
-        swapped = Layout(layout.origin, layout.load, layout.nodes, layout.rest)
-        return Lab(options, workload, swapped if at_origin else layout, home)
-    return Peers(system, workload, layout.nodes, home)
+    with network.of(options, layout) as wires:
+        island: Lab | Peers
+        if system == OURS:
+            swapped = Layout(layout.origin, layout.load, layout.nodes, layout.rest)
+            island = Lab(options, workload, swapped if at_origin else layout, home, network=wires)
+        else:
+            island = Peers(system, workload, layout.nodes, home, network=wires)
+        with island:
+            yield island
 
 
 def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
     """Saturates three servers in a closed loop, then kills one and starts it again."""
+    system, options = _resolved(system, options)
     figures: Figures = {}
     with command.folder(options) as home, _island(system, options, workload, home) as island:
         servers = island.servers()
@@ -44,7 +60,9 @@ def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
             asked = workload_options(workload, traffic == "uniform", misses=False)
             asked |= {"edns": options.edns, "allow_unstated": system != OURS}
             asked["spin"] = _layout(options).may_spin(1)
-            seen = steady.measure(servers, _layout(options).load, 0, options.seconds, asked)
+            seen = steady.measure(
+                servers, _layout(options).load, 0, options.seconds, asked, network=island.network
+            )
             figures[f"{traffic}_per_s"] = seen["answered_per_s"]
             figures[f"{traffic}_per_core_s"] = round(1e6 / seen["cpu_us"])
         figures["resident_mib"] = max(server.resident_mib() for server in servers)
@@ -55,6 +73,7 @@ def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
 
 
 def one_day(system: str, options: Namespace, workload: Workload, rate: int) -> Figures:
+    system, options = _resolved(system, options)
     with command.folder(options) as home:
         if system == OURS:
             return day.run(options, workload, rate, home)
@@ -66,9 +85,10 @@ def _peer_day(kind: str, options: Namespace, workload: Workload, rate: int, home
     threads = options.threads or threads_for(rate)
     layout = Layout.of(options.cpus, options.cores, threads)
     with (
+        network.of(options, layout) as wires,
         Primary(workload) as primary,
-        Peers(kind, workload, layout.nodes, home, primary.port) as peers,
-        Load(
+        Peers(kind, workload, layout.nodes, home, primary.port, wires) as peers,
+        wires.load(
             layout.load,
             **workload_options(workload, options.uniform),
             target=[server.dns for server in peers.servers()],
@@ -90,6 +110,7 @@ def _peer_day(kind: str, options: Namespace, workload: Workload, rate: int, home
             victim=lambda: None if options.kill == "none" else peers.servers()[0],
             stalled=lambda: load.elapsed() > 300 * max(1, workload.scale),
             release=lambda: primary.release(peers.servers()),
+            client_side=wires.client_side(),
         )
     (home / "timeline.tsv").write_text(seen.tally.timeline())
     faults = {
@@ -128,6 +149,7 @@ def updates(system: str, options: Namespace, workload: Workload) -> Figures:
     """RFC 2136 updates that each add one address. NSD takes none; Knot runs alone, unsigned."""
     if system == "nsd":
         return {}
+    system, options = _resolved(system, Namespace(**vars(options) | {"xdp": False, "veth": False}))
 
     def lines() -> Iterator[str]:
         fields = map(str.split, records(workload.earth))

@@ -5,7 +5,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import costs, drain, tickets
+from harness import costs, drain, network, tickets
 from harness.lab import BLACKOUT_S, LIGHT_S, Lab, Traffic
 from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
 from harness.machine import Layout, Server, await_true, note
@@ -28,13 +28,16 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
     layout = Layout.of(options.cpus, options.cores, threads)
     ticket_log = home / "tickets.txt"
     note("starting the lab")
-    with Lab(options, workload, layout, home) as lab:
+    with (
+        network.of(options, layout) as wires,
+        Lab(options, workload, layout, home, network=wires) as lab,
+    ):
         note("posting the backlog at Earth")
         began = time.monotonic()
         lab.post(workload.edits)
         figures = {"rate": rate, "post_s": round(time.monotonic() - began, 1)}
         servers = lab.servers()
-        with Load(
+        with wires.load(
             layout.load,
             **workload_options(workload, options.uniform),
             target=[server.dns for server in servers],
@@ -71,6 +74,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
         _skip_until(lab, lambda: all(lab.status(each)["tickets_open"] == 0 for each in alive))
         answering = lab.servers() if figures["catch_up_s"] else alive
         note("reading every host's inbox")
+        wires.stand_for_hosts()
         count, bad = tickets.check(ticket_log, workload, list(map(lab.url, answering)))
         for fault in bad[:10]:
             note(fault)
@@ -112,6 +116,7 @@ def _receive_backlog(lab: Lab, load: Load, workload: Workload, kill: str) -> dra
         lab.second_zero + first_light,
         victim=lambda: None if kill == "none" else lab.with_role(kill),
         stalled=downlink.is_idle,
+        client_side=lab.network.client_side(),
     )
 
 

@@ -35,6 +35,7 @@ def watch(
     victim: Callable[[], Server | None],
     stalled: Callable[[], bool],
     release: Callable[[], None] = lambda: None,
+    client_side: Server | None = None,
 ) -> Drain:
     """Runs a started load until the survivors are current, or the backlog has stopped coming.
 
@@ -43,6 +44,7 @@ def watch(
     """
     load.sleep_until(WARM_UP_S)
     cpu_before = sum(server.cpu_seconds() for server in servers)
+    replies = client_side and ThreadMeter([client_side])
     time.sleep(max(0, first_light - time.monotonic()))
     release()
     alive, killed, kill_due, cpu_of_dead = list(servers), None, True, 0.0
@@ -78,6 +80,8 @@ def watch(
     load.sleep_until(int(load.elapsed()) + TAIL_S + 0.9)
     threads["tail_thread_cpu"] = tail.figures()["thread_cpu"]
     cpu = cpu_of_dead + sum(server.cpu_seconds() for server in alive) - cpu_before
+    if replies:
+        replies_percent = replies.figures()["survivor_cpu"]
     tally = load.stop(WARM_UP_S)
     figures = tally.figures(servers.index(killed) if killed else None)
     figures |= {
@@ -87,4 +91,7 @@ def watch(
         "resident_mib": max(server.resident_mib() for server in alive),
         "cpu_us_per_lookup": round(cpu * 1e6 / figures["lookups"], 2),
     }
+    if replies:
+        per_s = figures["lookups"] / figures["seconds"]
+        figures["client_arrival_us"] = round(replies_percent * 1e4 / per_s, 2)
     return Drain(tally, killed, catch_up, figures | threads)

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import subprocess
 import time
 import urllib.error
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.machine import Failure, Layout, Server, await_true, format_cpus, pinned
+from harness.network import Network
 from harness.workload import ON_DEMAND_ZONE, Workload
 
 DAY_S = 86_400
@@ -117,7 +119,10 @@ class Lab:
         layout: Layout,
         home: Path,
         scenario: Callable[[Namespace, Workload, Layout], str] = worst_day,
+        network: Network = Network(),
     ) -> None:
+        self.network = network
+        self.moved: dict[str, tuple[str, list[int]]] = {}
         self.program = options.checkout.resolve() / "bin" / "interisland"
         self.cpus, self.folder, self.file = layout.rest, home / "lab", home / "scenario.toml"
         rate = min(options.link_rate or STANDARD_BITS_PER_S, STANDARD_BITS_PER_S)
@@ -128,11 +133,23 @@ class Lab:
     def __enter__(self) -> "Lab":
         try:
             self._command("up", self.file)
+            self.second_zero = time.monotonic()
+            self._move_to_network()
         except BaseException:
             self.__exit__()
             raise
-        self.second_zero = time.monotonic()
         return self
+
+    def _move_to_network(self) -> None:
+        """A lab starts on loopback, so Tharsis's gateways start again with other configs."""
+        for node, server in enumerate(self.servers()):
+            if settings := self.network.settings(node, server.dns.partition(":")[2]):
+                config = self.folder / server.name / "node.toml"
+                lines = "".join(f'{key} = "{value}"\n' for key, value in settings.items())
+                config.write_text(re.sub(r"(?m)^dns = .*\n", lines, config.read_text()))
+                self.moved[server.name] = settings["dns"], self.network.arrivals(node)
+                server.kill()
+                await_true(f"{server.name} to answer", self.restart(server).serial, 120)
 
     def __exit__(self, *_: object) -> None:
         if self.folder.exists():
@@ -151,8 +168,11 @@ class Lab:
         return json.loads((self.folder / "endpoints.json").read_text())
 
     def servers(self, island: str = "tharsis") -> list[Server]:
-        nodes = self.endpoints["nodes"]
-        return [Server(n["name"], n["dns"], n["pid"]) for n in nodes if n["island"] == island]
+        def server(node: Any) -> Server:
+            dns, arrivals = self.moved.get(node["name"], (node["dns"], []))
+            return Server(node["name"], dns, node["pid"], arrivals=arrivals)
+
+        return [server(node) for node in self.endpoints["nodes"] if node["island"] == island]
 
     def url(self, server: Server) -> str:
         return str(next(n["http"] for n in self.endpoints["nodes"] if n["name"] == server.name))

@@ -8,7 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness import wire
@@ -99,12 +99,16 @@ class ThreadUse:
 
 @dataclass
 class Server:
-    """A DNS server that this run started. One that forks is measured as its process group."""
+    """A DNS server that this run started. One that forks is measured as its process group.
+
+    Its CPU time includes that of `arrivals`, the kernel's threads that take its packets in.
+    """
 
     name: str
     dns: str
     pid: int
     forks: bool = False
+    arrivals: list[int] = field(default_factory=list)
 
     def serial(self, zone: str = "earth.") -> int:
         """0 if it does not answer."""
@@ -112,8 +116,8 @@ class Server:
 
     def _pids(self) -> list[int]:
         if not self.forks:
-            return [self.pid]
-        found = []
+            return [self.pid, *self.arrivals]
+        found = list(self.arrivals)
         for entry in filter(str.isdigit, os.listdir("/proc")):
             with suppress(OSError):
                 if os.getpgid(int(entry)) == self.pid:

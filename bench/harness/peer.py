@@ -9,12 +9,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness.machine import Failure, Server, await_true, pinned
+from harness.network import Network
 from harness.workload import ON_DEMAND_ZONE, Workload
 
 KNOT = """\
 server:
     rundir: "{home}"
-    listen: 127.0.0.1@{port}
+    listen: {address}@{port}
     udp-workers: {workers}
     tcp-workers: 1
     background-workers: {workers}
@@ -28,7 +29,7 @@ remote:
     address: 127.0.0.1@{primary}
 acl:
   - id: local
-    address: 127.0.0.1
+    address: {address}
     action: [notify, update]
 template:
   - id: default
@@ -46,7 +47,7 @@ KNOT_SECONDARY = "    master: primary\n"
 
 NSD = """\
 server:
-    ip-address: 127.0.0.1@{port}
+    ip-address: {address}@{port}
     do-ip6: no
     server-count: {workers}
     reuseport: yes
@@ -74,7 +75,7 @@ zone:
     name: earth.
     zonefile: earth.zone
 """
-NSD_SECONDARY = "    allow-notify: 127.0.0.1 NOKEY\n    request-xfr: 127.0.0.1@{primary} NOKEY\n"
+NSD_SECONDARY = "    allow-notify: {address} NOKEY\n    request-xfr: 127.0.0.1@{primary} NOKEY\n"
 
 PEERS = {
     "knot": (["knotd", "-c"], KNOT, KNOT_SECONDARY),
@@ -100,24 +101,31 @@ class Peers:
     """One server on each list of processors, for the length of a `with` block."""
 
     def __init__(
-        self, kind: str, workload: Workload, cpus: list[list[int]], home: Path, primary: int = 0
+        self,
+        kind: str,
+        workload: Workload,
+        cpus: list[list[int]],
+        home: Path,
+        primary: int = 0,
+        network: Network = Network(),
     ) -> None:
         program, config, secondary = PEERS[kind]
         if not shutil.which(program[0]):
             raise Failure(f"{program[0]} is not on the PATH; install the package {kind}")
-        self.kind, self.home, self.cpus = kind, home, cpus
-        self.commands: dict[str, tuple[list[str], int]] = {}
+        self.kind, self.home, self.cpus, self.network = kind, home, cpus, network
+        self.commands: dict[str, tuple[list[str], str, list[int]]] = {}
         self.running: dict[str, tuple[Server, subprocess.Popen[bytes]]] = {}
-        for number, mine in enumerate(cpus, 1):
-            name, port = f"{kind}-{number}", free_port()
+        for node, mine in enumerate(cpus):
+            name, address, port = f"{kind}-{node + 1}", network.address(node), free_port()
             (folder := home / name).mkdir()
             for zone in workload.zones():
                 (folder / zone.name).symlink_to(zone)
             text = (config + (secondary if primary else "")).format(
-                home=folder, port=port, workers=len(mine), primary=primary or 53
+                home=folder, address=address, port=port, workers=len(mine), primary=primary or 53
             )
             (folder / "server.conf").write_text(text)
-            self.commands[name] = pinned(mine, *program, folder / "server.conf"), port
+            command = pinned(mine, *program, folder / "server.conf")
+            self.commands[name] = command, f"{address}:{port}", network.arrivals(node)
 
     def __enter__(self) -> "Peers":
         try:
@@ -139,10 +147,10 @@ class Peers:
             process.wait()
 
     def _start(self, name: str) -> Server:
-        command, port = self.commands[name]
+        command, dns, arrivals = self.commands[name]
         with (self.home / name / "output.log").open("a") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-        server = Server(name, f"127.0.0.1:{port}", process.pid, forks=self.kind == "nsd")
+        server = Server(name, dns, process.pid, self.kind == "nsd", arrivals)
         self.running[name] = server, process
         return server
 

@@ -1,7 +1,8 @@
 """A steady load on idle servers, and the CPU time that it takes from them."""
 
-from harness.load import Figures, Load, threads_for
+from harness.load import Figures, threads_for
 from harness.machine import Failure, Server
+from harness.network import Network
 
 THREADS = 12
 OUTSTANDING = 128
@@ -15,11 +16,12 @@ def measure(
     seconds: int,
     asked: Figures,
     warm_up_s: int = WARM_UP_S,
+    network: Network = Network(),
 ) -> Figures:
     """Asks each lookup once. A rate of 0 saturates the servers in a closed loop."""
     closed = {"outstanding": OUTSTANDING, "threads": len(cpus)}
     pace = {"rate": rate, "threads": min(len(cpus), threads_for(rate))} if rate else closed
-    with Load(cpus, target=[server.dns for server in servers], **asked, **pace) as load:
+    with network.load(cpus, target=[server.dns for server in servers], **asked, **pace) as load:
         load.start()
         cpu = []
         for second in (warm_up_s, warm_up_s + seconds):

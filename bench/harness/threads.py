@@ -13,6 +13,8 @@ UNUSED = ThreadUse("", 0, 0)
 
 def _kind(thread_name: str) -> str:
     """`dns-1` and `dns-2` are both `dns`. Linux keeps 15 characters of a name."""
+    if thread_name.startswith("napi/"):
+        return "arrivals"
     return re.sub(r"[-#: ]*[\d.:]*$", "", thread_name)
 
 

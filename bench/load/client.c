@@ -14,7 +14,6 @@
 enum { SOCKETS = 32, IDS = 1 << 16, BATCH = 64, TIMERS = SOCKETS * IDS };
 enum { PREFETCHED_FACTS = 4, MAX_FAULTS_SHOWN = 10, RECEIVE_BUFFER_BYTES = 4 << 20 };
 
-#define FIRST_MISS_SOURCE 0x7f400001 // 127.64.0.1
 #define BEHIND_AFTER (5 * MILLISECOND)
 #define LAST_WAIT SECOND
 
@@ -142,7 +141,7 @@ static void begin(struct client *client, int socket, int64_t due) {
   if (lookup->miss) {
     lookup->question = &run->misses.all[(size_t)(uniform(client) * run->misses.count)];
     if (run->miss_sources)
-      lookup->source = FIRST_MISS_SOURCE + uniform(client) * run->miss_sources;
+      lookup->source = run->first_miss_source + uniform(client) * run->miss_sources;
   } else {
     lookup->question = &run->lookups.all[client->next_question++ % run->lookups.count];
   }

@@ -20,7 +20,8 @@ struct run {
   int64_t patience;
   struct questions lookups, misses;
   double miss_share;
-  uint32_t miss_sources; // how many loopback addresses misses come from; 0 for our own
+  uint32_t first_miss_source;
+  uint32_t miss_sources; // how many addresses misses come from; 0 for our own
   bool spin;             // never sleep, so that no server pays for waking its client
   bool edns, allow_unstated;
   uint64_t seed;

@@ -14,7 +14,11 @@
 
 enum { MAX_THREADS = 64, MAX_FILES = 16 };
 
-static struct run run = {.threads = 1, .attempts = 1, .rate = 1000, .patience = 20 * MILLISECOND};
+static struct run run = {.threads = 1,
+                         .attempts = 1,
+                         .rate = 1000,
+                         .patience = 20 * MILLISECOND,
+                         .first_miss_source = 0x7f400001 /* 127.64.0.1 */};
 static const char *zone_files[MAX_FILES], *edits_file, *lookups_file, *misses_file;
 
 static struct question parse_question(char *line) {
@@ -62,13 +66,25 @@ static void add_target(char *text) {
 }
 
 static void read_options(int count, char **words) {
-  static const struct option options[] = {
-      {"target", 1, 0, 't'},       {"zone", 1, 0, 'z'},           {"edits", 1, 0, 'e'},
-      {"lookups", 1, 0, 'l'},      {"misses", 1, 0, 'm'},         {"miss-share", 1, 0, 'M'},
-      {"miss-sources", 1, 0, 'S'}, {"tickets", 1, 0, 'T'},        {"rate", 1, 0, 'r'},
-      {"outstanding", 1, 0, 'o'},  {"threads", 1, 0, 'j'},        {"attempts", 1, 0, 'a'},
-      {"patience-ms", 1, 0, 'p'},  {"seed", 1, 0, 's'},           {"edns", 1, 0, 'E'},
-      {"spin", 1, 0, 'w'},         {"allow-unstated", 1, 0, 'u'}, {0}};
+  static const struct option options[] = {{"target", 1, 0, 't'},
+                                          {"zone", 1, 0, 'z'},
+                                          {"edits", 1, 0, 'e'},
+                                          {"lookups", 1, 0, 'l'},
+                                          {"misses", 1, 0, 'm'},
+                                          {"miss-share", 1, 0, 'M'},
+                                          {"miss-sources", 1, 0, 'S'},
+                                          {"tickets", 1, 0, 'T'},
+                                          {"rate", 1, 0, 'r'},
+                                          {"outstanding", 1, 0, 'o'},
+                                          {"threads", 1, 0, 'j'},
+                                          {"attempts", 1, 0, 'a'},
+                                          {"patience-ms", 1, 0, 'p'},
+                                          {"seed", 1, 0, 's'},
+                                          {"edns", 1, 0, 'E'},
+                                          {"spin", 1, 0, 'w'},
+                                          {"allow-unstated", 1, 0, 'u'},
+                                          {"first-miss-source", 1, 0, 'F'},
+                                          {0}};
   int zone_count = 0;
   for (int option; (option = getopt_long(count, words, "", options, NULL)) != -1;) {
     // clang-format off
@@ -80,6 +96,7 @@ static void read_options(int count, char **words) {
     case 'm': misses_file = optarg; break;
     case 'M': run.miss_share = atof(optarg); break;
     case 'S': run.miss_sources = atoi(optarg); break;
+    case 'F': run.first_miss_source = ntohl(inet_addr(optarg)); break;
     case 'T': run.tickets = open_file(optarg, "a"); break;
     case 'r': run.rate = atof(optarg); break;
     case 'o': run.outstanding = atoi(optarg); break;

@@ -111,7 +111,9 @@ public final class GatewayProcess {
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
-    try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
+    try (var _ =
+            DnsServer.start(
+                own.dns(), own.workers(), own.xdpInterface(), gateway.answerer(), fencePort);
         var _ = Api.serve(gateway, own, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",

@@ -1,7 +1,9 @@
 package interisland.base.udp;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
@@ -36,11 +38,20 @@ public final class DatagramBatch {
   // struct cmsghdr, holding an in_pktinfo or an in6_pktinfo
   private static final long LEVEL = 8;
   private static final long IPV4_INTERFACE = 16;
+  private static final long IPV4_OWN = 20;
+  private static final long IPV4_CONTROL_BYTES = 28;
+  private static final long IPV6_OWN = 16;
   private static final long IPV6_INTERFACE = 32;
+  private static final long IPV6_CONTROL_BYTES = 36;
+  private static final int IPV6_BYTES = 16;
+
+  /** The station of a datagram that came through a socket. */
+  static final long NO_STATION = 0;
 
   private static final int CACHE_LINE = 64;
   private static final int FIRST_SLOTS = 8;
   private static final int GROWTH = 8;
+  private static final ValueLayout.OfChar NETWORK_PORT = JAVA_CHAR.withOrder(ByteOrder.BIG_ENDIAN);
   private static final ValueLayout.OfInt NETWORK_INT = JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN);
   private static final ValueLayout.OfLong NETWORK_LONG = JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
@@ -63,9 +74,13 @@ public final class DatagramBatch {
   /** The slots that hold a reply. */
   private final BitSet replies = new BitSet();
 
+  /** The Ethernet address that each slot's frame came from. */
+  private final long[] stations;
+
   public DatagramBatch(int capacity, int maxBytes) {
     this.capacity = capacity;
     this.maxBytes = maxBytes;
+    this.stations = new long[capacity];
     // An odd number of cache lines, so that the slots do not crowd into a few cache sets.
     this.stride = (Math.ceilDiv(DATA + maxBytes, CACHE_LINE) | 1) * CACHE_LINE;
     headers = Arena.ofAuto().allocate(capacity * HEADER_BYTES, CACHE_LINE);
@@ -152,6 +167,7 @@ public final class DatagramBatch {
       headers.set(JAVA_INT, slot * HEADER_BYTES + NAME_LENGTH, ReturnAddress.NAME_BYTES);
       headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, ReturnAddress.CONTROL_BYTES);
       slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, maxBytes);
+      stations[slot] = NO_STATION;
     }
   }
 
@@ -213,6 +229,89 @@ public final class DatagramBatch {
     reply(slot, bytes, bytes.length);
   }
 
+  int room() {
+    return capacity - size;
+  }
+
+  /** Adds a datagram that came in a frame, and returns its slot. The batch must not be full. */
+  int addFrom(long station, MemorySegment from, long start, int length) {
+    Objects.checkFromIndexSize(0, length, maxBytes);
+    if (size == built) {
+      grow();
+    }
+    stations[size] = station;
+    headers.set(JAVA_INT, size * HEADER_BYTES + RECEIVED, length);
+    MemorySegment.copy(from, start, slots, size * stride + DATA, length);
+    return size++;
+  }
+
+  /**
+   * Gives a frame's slot the envelope that a socket would have, so that either can send the reply.
+   *
+   * @param start where an IP header has its source, and then its destination
+   */
+  void setAddresses(int slot, boolean ipv4, char port, MemorySegment from, long start) {
+    long name = slot * stride + ENVELOPE;
+    long control = slot * stride + CONTROL_MESSAGE;
+    long controlBytes = ipv4 ? IPV4_CONTROL_BYTES : IPV6_CONTROL_BYTES;
+    slots.set(JAVA_SHORT, name, (short) (ipv4 ? Linux.AF_INET : Linux.AF_INET6));
+    slots.set(NETWORK_PORT, name + ReturnAddress.PORT, port);
+    headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, controlBytes);
+    slots.set(JAVA_LONG, control, controlBytes);
+    if (ipv4) {
+      slots.set(JAVA_LONG, control + LEVEL, Linux.pair(Linux.IPPROTO_IP, Linux.IP_PKTINFO));
+      slots.set(JAVA_INT, name + ReturnAddress.IPV4, from.get(JAVA_INT_UNALIGNED, start));
+      slots.set(JAVA_INT, control + IPV4_OWN, from.get(JAVA_INT_UNALIGNED, start + Integer.BYTES));
+    } else {
+      slots.set(JAVA_LONG, control + LEVEL, Linux.pair(Linux.IPPROTO_IPV6, Linux.IPV6_PKTINFO));
+      slots.set(JAVA_INT, name + ReturnAddress.FLOW, 0);
+      slots.set(JAVA_INT, name + ReturnAddress.SCOPE, 0);
+      MemorySegment.copy(from, start, slots, name + ReturnAddress.IPV6, IPV6_BYTES);
+      MemorySegment.copy(from, start + IPV6_BYTES, slots, control + IPV6_OWN, IPV6_BYTES);
+    }
+  }
+
+  /** Writes what {@link #setAddresses} read, the other way round. */
+  void copyReplyAddresses(int slot, MemorySegment to, long start) {
+    long name = slot * stride + ENVELOPE;
+    long control = slot * stride + CONTROL_MESSAGE;
+    if (isIpv4(slot)) {
+      int own = slots.get(JAVA_INT, control + IPV4_OWN);
+      to.set(
+          ValueLayout.JAVA_LONG_UNALIGNED,
+          start,
+          Linux.pair(own, slots.get(JAVA_INT, name + ReturnAddress.IPV4)));
+    } else {
+      MemorySegment.copy(slots, control + IPV6_OWN, to, start, IPV6_BYTES);
+      MemorySegment.copy(slots, name + ReturnAddress.IPV6, to, start + IPV6_BYTES, IPV6_BYTES);
+    }
+  }
+
+  long station(int slot) {
+    return stations[slot];
+  }
+
+  char senderPort(int slot) {
+    return slots.get(NETWORK_PORT, slot * stride + ENVELOPE + ReturnAddress.PORT);
+  }
+
+  /** The first slot from this one on that holds a reply, or -1. */
+  int nextReply(int from) {
+    return replies.nextSetBit(from);
+  }
+
+  int replyLength(int slot) {
+    return (int) slots.get(JAVA_LONG, slot * stride + VECTOR_LENGTH);
+  }
+
+  void copyReply(int slot, MemorySegment to, long start) {
+    MemorySegment.copy(slots, slot * stride + DATA, to, start, replyLength(slot));
+  }
+
+  void forgetReply(int slot) {
+    replies.clear(slot);
+  }
+
   /** Keeps the address that was asked as the source, but leaves the interface to the routes. */
   private long prepareControl(int slot) {
     long length = headers.get(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH);
@@ -228,7 +327,7 @@ public final class DatagramBatch {
     return headers.get(JAVA_INT, slot * HEADER_BYTES + RECEIVED);
   }
 
-  private boolean isIpv4(int slot) {
+  boolean isIpv4(int slot) {
     return slots.get(JAVA_SHORT, slot * stride + ENVELOPE) == Linux.AF_INET;
   }
 }

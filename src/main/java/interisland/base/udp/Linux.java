@@ -19,7 +19,9 @@ final class Linux {
   static final int THIS_THREAD = 0;
   static final int AF_INET = 2;
   static final int AF_INET6 = 10;
+  static final int AF_XDP = 44;
   static final int SOCK_DGRAM_CLOEXEC = 2 | 0x80000;
+  static final int SOCK_RAW_CLOEXEC = 3 | 0x80000;
   static final int SOL_SOCKET = 1;
   static final int SO_SNDBUF = 7;
   static final int SO_RCVBUF = 8;
@@ -33,11 +35,15 @@ final class Linux {
   static final int IPPROTO_IPV6 = 41;
   static final int IPV6_V6ONLY = 26;
   static final int IPV6_RECVPKTINFO = 49;
+  static final int IPV6_PKTINFO = 50;
   static final int MSG_DONTWAIT = 0x40;
   static final int MSG_WAITFORONE = 0x10000;
   static final int SHUT_RD = 0;
   static final short POLLIN = 1;
   static final long SIOCGSTAMPNS = 0x8907;
+
+  private static final int PROT_READ_WRITE = 3;
+  private static final int MAP_SHARED_POPULATE = 0x8001;
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final int MOST_ARGUMENTS = 5;
@@ -54,6 +60,7 @@ final class Linux {
       LINKER.downcallHandle(SHAPE, Linker.Option.captureCallState("errno"));
   private static final MemorySegment RECVMMSG = find("recvmmsg");
   private static final MemorySegment SENDMMSG = find("sendmmsg");
+  private static final MemorySegment SEND = find("send");
   private static final MemorySegment PPOLL = find("ppoll");
   private static final MemorySegment IOCTL = find("ioctl");
   private static final MemorySegment CLOCK_GETTIME = find("clock_gettime");
@@ -68,6 +75,11 @@ final class Linux {
     return invoke(SENDMMSG, socket, headers, count, MSG_DONTWAIT);
   }
 
+  /** Has an AF_XDP socket send from its ring. */
+  static int sendQueued(int socket) {
+    return invoke(SEND, socket, 0, 0, MSG_DONTWAIT);
+  }
+
   static int ppoll(long descriptors, long count, long timeout) {
     return invoke(PPOLL, descriptors, count, timeout, 0);
   }
@@ -78,6 +90,11 @@ final class Linux {
 
   static int clockGettime(int clock, long time) {
     return invoke(CLOCK_GETTIME, clock, time, 0, 0);
+  }
+
+  /** Two neighbouring 32-bit fields of a struct, as one word. */
+  static long pair(int first, int second) {
+    return (long) second << Integer.SIZE | Integer.toUnsignedLong(first);
   }
 
   private static int invoke(MemorySegment function, long a, long b, long c, long d) {
@@ -105,12 +122,36 @@ final class Linux {
     return result;
   }
 
+  /** Maps part of what a descriptor offers, until {@code munmap}. */
+  static MemorySegment mapShared(int descriptor, long offset, long bytes) throws IOException {
+    MethodHandle mmap =
+        LINKER.downcallHandle(
+            find("mmap"),
+            FunctionDescriptor.of(
+                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    long address;
+    try {
+      address =
+          (long)
+              mmap.invokeExact(0L, bytes, PROT_READ_WRITE, MAP_SHARED_POPULATE, descriptor, offset);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+    if (address == -1) {
+      throw new IOException("mmap failed");
+    }
+    return MemorySegment.ofAddress(address).reinterpret(bytes);
+  }
+
   private static String describe(int errno) {
     return switch (errno) {
+      case 1 -> "not permitted";
       case 13 -> "permission denied (a port below 1024 needs CAP_NET_BIND_SERVICE)";
+      case 16 -> "already in use";
       case 97 -> "this machine lacks that address family";
       case 98 -> "address already in use";
       case 99 -> "not an address of this machine";
+      case 105 -> "no buffer space, or too little memory may be locked";
       default -> "errno " + errno;
     };
   }

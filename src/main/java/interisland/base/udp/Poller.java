@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 /**
  * Waits on several sockets, which it knows by their places in its constructor. One thread owns it.
  */
-public final class Poller {
+final class Poller {
   // struct pollfd
   private static final long ENTRY_BYTES = 8;
   private static final long WANTED = 4;
@@ -20,29 +20,30 @@ public final class Poller {
 
   private final MemorySegment entries;
   private final MemorySegment timeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
-  private final int count;
+  private final int[] sockets;
 
-  public Poller(UdpSocket... sockets) {
-    count = sockets.length;
-    entries = Arena.ofAuto().allocate(JAVA_LONG, count);
-    for (int place = 0; place < count; place++) {
-      entries.set(JAVA_INT, place * ENTRY_BYTES, sockets[place].descriptor);
+  Poller(int[] sockets) {
+    this.sockets = sockets;
+    entries = Arena.ofAuto().allocate(JAVA_LONG, sockets.length);
+    for (int place = 0; place < sockets.length; place++) {
+      entries.set(JAVA_SHORT, place * ENTRY_BYTES + WANTED, Linux.POLLIN);
       watch(place, true);
     }
   }
 
-  public void watch(int place, boolean wanted) {
-    entries.set(JAVA_SHORT, place * ENTRY_BYTES + WANTED, wanted ? Linux.POLLIN : 0);
+  /** The kernel passes over a negative descriptor. */
+  void watch(int place, boolean wanted) {
+    entries.set(JAVA_INT, place * ENTRY_BYTES, wanted ? sockets[place] : -1);
   }
 
   /** Blocks until a watched socket has a datagram, or for this long; if negative, without limit. */
-  public void await(long nanos) {
+  void await(long nanos) {
     timeout.setAtIndex(JAVA_LONG, 0, nanos / NANOS_PER_SECOND);
     timeout.setAtIndex(JAVA_LONG, 1, nanos % NANOS_PER_SECOND);
-    Linux.ppoll(entries.address(), count, nanos < 0 ? 0 : timeout.address());
+    Linux.ppoll(entries.address(), sockets.length, nanos < 0 ? 0 : timeout.address());
   }
 
-  public boolean isReady(int place) {
+  boolean isReady(int place) {
     return (entries.get(JAVA_SHORT, place * ENTRY_BYTES + HAPPENED) & Linux.POLLIN) != 0;
   }
 }

@@ -17,8 +17,9 @@ public final class ReturnAddress {
   static final int CONTROL_BYTES = 48;
   static final int PORT = 2;
   static final int IPV4 = 4;
+  static final int FLOW = 4;
   static final int IPV6 = 8;
-  private static final int SCOPE = 24;
+  static final int SCOPE = 24;
 
   final byte[] bytes;
 

@@ -20,7 +20,7 @@ import java.util.List;
  */
 public record SharedPort(UdpSocket socket, UdpSocket large, List<UdpSocket> outlets) {
   /** With its headers, this is the 576 bytes that every IPv4 path carries. */
-  private static final int MAX_UNFRAGMENTED_BYTES = 548;
+  static final int MAX_UNFRAGMENTED_BYTES = 548;
 
   // Classic BPF, as the low bytes of a little-endian struct sock_filter. The operand goes on top.
   private static final long LOAD_LENGTH = 0x80;

@@ -22,7 +22,7 @@ public final class UdpSocket {
    * About 8,000 small datagrams, if net.core.rmem_max allows: some 20 ms of two busy cores' work.
    * The kernel drops the rest, which is how load past saturation is shed.
    */
-  private static final int BUFFER_BYTES = 3 << 20;
+  static final int BUFFER_BYTES = 3 << 20;
 
   private static final int USUAL_DATAGRAM_BYTES = 2048;
 

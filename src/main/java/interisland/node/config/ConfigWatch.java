@@ -109,6 +109,7 @@ public final class ConfigWatch {
               values.put("peer", gateway.peer());
               values.put("http_tls", tlsFiles(config).map(ConfigWatch::contents).toList());
               values.put("workers", gateway.workers());
+              values.put("xdp_interface", gateway.xdpInterface());
             });
     return values;
   }

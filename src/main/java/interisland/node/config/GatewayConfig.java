@@ -25,6 +25,9 @@ import java.util.Set;
  * @param replicate patterns of the remote zones that are pushed here whole
  * @param orders what it says of hidden zones, primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
+ * @param xdpInterface where plain UDP queries are taken by AF_XDP, which about halves the kernel's
+ *     time for a lookup. It is off by default, since it needs privileges and goes round the host's
+ *     firewall. Turn it on if lookups fill a gateway's processors. See journal/af-xdp.md.
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
@@ -40,6 +43,7 @@ public record GatewayConfig(
     List<Command<?>> orders,
     Access access,
     int workers,
+    Optional<String> xdpInterface,
     Optional<Integer> ticketsPerAddress,
     byte[] islandSecret,
     PeerCredentials peerTls) {
@@ -77,6 +81,7 @@ public record GatewayConfig(
         top.key("secrets")
             .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
+        top.optional("xdp_interface").map(Section.Value::text),
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
         secrets.secret(),
         secrets.peerTls());

@@ -1,11 +1,13 @@
 package interisland.serve.dns;
 
 import interisland.base.udp.SharedPort;
+import interisland.base.udp.XdpPort;
 import interisland.cluster.fence.FencePort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 
 /** DNS over UDP and TCP on one port. */
 public final class DnsServer implements AutoCloseable {
@@ -14,6 +16,7 @@ public final class DnsServer implements AutoCloseable {
   private final SharedPort udp;
   private final Thread largeRequests;
   private final WorkerScaler crew = new WorkerScaler(System.nanoTime());
+  private XdpPort xdp = XdpPort.none();
 
   private DnsServer(
       TcpListener listener, InetAddress address, int workers, RequestDispatcher dispatcher)
@@ -31,16 +34,23 @@ public final class DnsServer implements AutoCloseable {
 
   /**
    * Listens, with this many threads for UDP and for TCP. The wildcard {@code ::} takes IPv4 too.
+   *
+   * @param xdpInterface where to take plain UDP queries by AF_XDP
    */
   public static DnsServer start(
-      InetSocketAddress address, int workers, RequestDispatcher answerer, FencePort port)
+      InetSocketAddress address,
+      int workers,
+      Optional<String> xdpInterface,
+      RequestDispatcher answerer,
+      FencePort port)
       throws IOException {
-    return start(address, workers, answerer, port, TcpListener.Limits.DEFAULT);
+    return start(address, workers, xdpInterface, answerer, port, TcpListener.Limits.DEFAULT);
   }
 
   static DnsServer start(
       InetSocketAddress address,
       int workers,
+      Optional<String> xdpInterface,
       RequestDispatcher answerer,
       FencePort port,
       TcpListener.Limits limits)
@@ -53,9 +63,12 @@ public final class DnsServer implements AutoCloseable {
             workers,
             answerer);
     try {
+      if (xdpInterface.isPresent()) {
+        server.xdp = XdpPort.open(xdpInterface.get(), server.address);
+      }
       Shedding shedding = new Shedding(server.udp.socket());
       while (server.crew.threads.size() < workers) {
-        var _ = new UdpWorker(server.udp, server.crew, shedding, answerer, port);
+        var _ = new UdpWorker(server.udp, server.xdp, server.crew, shedding, answerer, port);
       }
     } catch (IOException e) {
       server.close();
@@ -72,6 +85,7 @@ public final class DnsServer implements AutoCloseable {
   public void close() throws IOException {
     udp.large().closeAfter(List.of(largeRequests));
     udp.closeAfter(crew.threads);
+    xdp.close();
     listener.close();
   }
 }

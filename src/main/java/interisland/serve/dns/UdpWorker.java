@@ -1,13 +1,13 @@
 package interisland.serve.dns;
 
 import interisland.base.udp.Affinity;
-import interisland.base.udp.Clocks;
 import interisland.base.udp.DatagramBatch;
-import interisland.base.udp.Poller;
+import interisland.base.udp.Intake;
 import interisland.base.udp.ReturnAddress;
 import interisland.base.udp.SharedPort;
 import interisland.base.udp.ThreadPriority;
 import interisland.base.udp.UdpSocket;
+import interisland.base.udp.XdpPort;
 import interisland.cluster.fence.FencePort;
 import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.fence.Rounds;
@@ -45,8 +45,6 @@ final class UdpWorker {
 
   private static final int FLOOR_SLOTS = 64;
 
-  private static final int QUERIES = 0;
-  private static final int FLOORS = 1;
   private static final int MAX_FLOOR_BYTES = 128;
   private static final Logger LOG = LoggerFactory.getLogger(UdpWorker.class);
 
@@ -57,7 +55,7 @@ final class UdpWorker {
   private final SharedPort port;
   private final int place;
   private final UdpSocket probeSocket;
-  private final Poller poller;
+  private final Intake intake;
   private final PendingBatches<Taken> lobby;
   private final Rounds rounds;
   private final QueryProcessor respondent;
@@ -71,7 +69,6 @@ final class UdpWorker {
 
   private final Shedding shedding;
   private final WorkerScaler crew;
-  private final Clocks clocks = new Clocks();
   private final WorkerPace pace = new WorkerPace(System.nanoTime());
 
   private final DatagramBatch floors = new DatagramBatch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
@@ -83,6 +80,7 @@ final class UdpWorker {
   /** Joins a crew, and works until the port is closed. */
   UdpWorker(
       SharedPort port,
+      XdpPort xdp,
       WorkerScaler crew,
       Shedding shedding,
       RequestDispatcher answerer,
@@ -95,7 +93,7 @@ final class UdpWorker {
     this.answerer = answerer;
     this.socket = port.socket();
     this.probeSocket = fencePort.openProbeSocket();
-    this.poller = new Poller(socket, probeSocket);
+    this.intake = new Intake(port, xdp, place, probeSocket);
     this.respondent = answerer.newRespondent();
     this.lobby = new PendingBatches<>(answerer.fence, fencePort.from(probeSocket), this::finish);
     this.rounds = lobby.rounds;
@@ -119,7 +117,7 @@ final class UdpWorker {
   private void turn() {
     await(System.nanoTime());
     long now = System.nanoTime();
-    if (poller.isReady(FLOORS)) {
+    if (intake.isSideReady()) {
       probeSocket.receive(floors);
       for (int slot = 0; slot < floors.size(); slot++) {
         rounds.receive(floors.copy(slot), now);
@@ -135,8 +133,8 @@ final class UdpWorker {
   /** While queries gather in the socket, their arrival wakes nobody. */
   private void await(long now) {
     long gather = nanosToGather(now);
-    poller.watch(QUERIES, hasRoom() && gather <= 0);
-    poller.await(lobby.nanosToWait(now, gather > 0 ? gather : Rounds.NEVER));
+    intake.await(
+        hasRoom() && gather <= 0, lobby.nanosToWait(now, gather > 0 ? gather : Rounds.NEVER));
   }
 
   private boolean hasRoom() {
@@ -149,9 +147,8 @@ final class UdpWorker {
   }
 
   private void receive(long now) {
-    socket.receive(open);
+    long quiet = intake.receive(open);
     crew.took(open.size(), now);
-    long quiet = open.size() > 1 ? clocks.sinceLastArrival(socket) : 0;
     pace.took(open.size(), open.isFull(), quiet, now);
     if (shedding.drops(open.size(), open.isFull(), quiet, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
@@ -177,7 +174,7 @@ final class UdpWorker {
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
     shedding.answered(waited);
-    port.sendReplies(place, batch);
+    intake.sendReplies(batch);
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);

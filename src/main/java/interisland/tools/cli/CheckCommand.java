@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.base.time.SystemClock;
+import interisland.base.udp.XdpPort;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
@@ -143,6 +144,19 @@ final class CheckCommand implements Callable<Integer> {
     }
   }
 
+  /** A config may be checked on another machine, and by another user, than will run it. */
+  private static void warnOfXdp(String name, GatewayConfig gateway, List<String> warnings) {
+    warnings.add("xdp_interface needs " + XdpPort.NEEDS);
+    warnings.add(
+        "xdp_interface takes UDP queries from %s round the host's firewall; only lookup_networks limits who may ask"
+            .formatted(name));
+    try {
+      XdpPort.check(name, gateway.dns());
+    } catch (IOException e) {
+      warnings.add("xdp_interface would stop the gateway from starting here: " + e.getMessage());
+    }
+  }
+
   private static String node(NodeConfig config, List<String> warnings) {
     config
         .unaddressedNeighbours()
@@ -158,6 +172,7 @@ final class CheckCommand implements Callable<Integer> {
             gateway -> {
               gateway.peerTls().context();
               gateway.httpTls().ifPresent(CheckCommand::checkTls);
+              gateway.xdpInterface().ifPresent(name -> warnOfXdp(name, gateway, warnings));
               return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -456,7 +457,8 @@ class DnsServerTest {
   void aPortThatIsTakenIsReported() throws Exception {
     try (SocketIsland island = new SocketIsland(1)) {
       SocketIsland.Node node = island.nodes.getFirst();
-      assertThatThrownBy(() -> DnsServer.start(node.address(), 1, node.answerer, node.port))
+      assertThatThrownBy(
+              () -> DnsServer.start(node.address(), 1, Optional.empty(), node.answerer, node.port))
           .hasMessageContaining("cannot listen on TCP");
       assertThatThrownBy(() -> new FencePort(node.port.address()))
           .hasMessageContaining("already in use");

@@ -38,6 +38,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -94,7 +95,12 @@ final class SocketIsland implements AutoCloseable {
       answerer = new RequestDispatcher(fence, loop, access, desk, exchange, () -> 0, _ -> {});
       server =
           DnsServer.start(
-              new InetSocketAddress(listen, ports.next().getPort()), 2, answerer, port, limits);
+              new InetSocketAddress(listen, ports.next().getPort()),
+              2,
+              Optional.empty(),
+              answerer,
+              port,
+              limits);
     }
 
     InetSocketAddress address() {

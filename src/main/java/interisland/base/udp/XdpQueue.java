@@ -1,0 +1,173 @@
+package interisland.base.udp;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import interisland.base.udp.XdpRing.Kind;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/**
+ * The AF_XDP socket of one of an interface's queues. Any thread may call, with a batch of its own.
+ *
+ * <p>The kernel copies each frame. Without copying, a card would draw the buffers for all of the
+ * queue's traffic from this process, so a pause here would cut the whole host off.
+ */
+final class XdpQueue {
+  private static final int XDP_UMEM_REG = 4;
+  private static final int XDP_COPY = 2;
+  private static final int XDP_USE_NEED_WAKEUP = 8;
+  private static final int UNALIGNED_CHUNKS = 1;
+
+  /**
+   * The least that the kernel accepts. The filter takes only small frames, so ours lie closer, and
+   * their chunks overlap.
+   */
+  private static final int CHUNK_BYTES = 2048;
+
+  /** A received address has its chunk below this bit, and the frame's offset in that above. */
+  private static final int OFFSET_SHIFT = 48;
+
+  private static final int REPLY_FRAMES = 1024;
+
+  /** An odd number of cache lines, as is the stride of queries. */
+  private static final int REPLY_STRIDE = 704;
+
+  final int descriptor;
+  private final long station;
+  private final int port;
+
+  /** The frames of replies, and then those of queries. */
+  private final MemorySegment memory;
+
+  /** Its lock also guards {@link #toFill}. */
+  private final XdpRing received;
+
+  private final XdpRing toFill;
+
+  /** Its lock also guards {@link #sent} and the free frames. */
+  private final XdpRing toSend;
+
+  private final XdpRing sent;
+  private final long[] freeFrames = new long[REPLY_FRAMES];
+  private int free;
+
+  /** Takes over a new AF_XDP socket, in which this many queries may wait. */
+  XdpQueue(int descriptor, int queryFrames, long station, int port) throws IOException {
+    this.descriptor = descriptor;
+    this.station = station;
+    this.port = port;
+    long firstQuery = (long) REPLY_FRAMES * REPLY_STRIDE;
+    long bytes = firstQuery + (long) queryFrames * Frames.MAX_QUERY_FRAME_BYTES + CHUNK_BYTES;
+    int page = Linux.call("getpagesize");
+    memory = Arena.ofAuto().allocate(Math.ceilDiv(bytes, page) * page, page);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment area =
+          arena.allocateFrom(
+              JAVA_LONG, memory.address(), memory.byteSize(), CHUNK_BYTES, UNALIGNED_CHUNKS);
+      Linux.call(
+          "setsockopt", descriptor, XdpRing.SOL_XDP, XDP_UMEM_REG, area.address(), area.byteSize());
+    }
+    UdpSocket.set(descriptor, Linux.SOL_SOCKET, Linux.SO_SNDBUF, UdpSocket.BUFFER_BYTES);
+    received = new XdpRing(descriptor, Kind.RECEIVED, queryFrames);
+    // The kernel is late to say what it has taken, so this ring has room to spare.
+    toFill = new XdpRing(descriptor, Kind.TO_FILL, 2 * queryFrames);
+    toSend = new XdpRing(descriptor, Kind.TO_SEND, REPLY_FRAMES);
+    sent = new XdpRing(descriptor, Kind.SENT, REPLY_FRAMES);
+    for (int frame = 0; frame < queryFrames; frame++) {
+      toFill.setAddress(frame, firstQuery + (long) frame * Frames.MAX_QUERY_FRAME_BYTES);
+    }
+    toFill.produceUpTo(queryFrames);
+    for (; free < REPLY_FRAMES; free++) {
+      freeFrames[free] = (long) free * REPLY_STRIDE;
+    }
+  }
+
+  /** With the flag for wake-ups, polling the socket also sends what a busy card had left. */
+  void bind(int interfaceIndex, int queue) throws IOException {
+    int familyAndFlags = (XDP_COPY | XDP_USE_NEED_WAKEUP) << Short.SIZE | Linux.AF_XDP;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name =
+          arena.allocateFrom(JAVA_LONG, Linux.pair(familyAndFlags, interfaceIndex), queue);
+      Linux.call("bind", descriptor, name.address(), name.byteSize());
+    }
+  }
+
+  /** How many frames wait, or did a moment ago. */
+  int waiting() {
+    return received.produced() - received.consumed();
+  }
+
+  /**
+   * Adds what has arrived to a batch, as far as it has room.
+   *
+   * @return how many nanoseconds ago the last of that arrived, or the largest long if nothing had
+   */
+  long receive(DatagramBatch batch) {
+    int stamp = 0;
+    synchronized (received) {
+      int first = received.consumed();
+      int count = Math.min(received.produced() - first, batch.room());
+      if (count == 0) {
+        return Long.MAX_VALUE;
+      }
+      int filled = toFill.produced();
+      for (int i = 0; i < count; i++) {
+        long address = received.address(first + i);
+        long chunk = address & ((1L << OFFSET_SHIFT) - 1);
+        long frame = chunk + (address >>> OFFSET_SHIFT);
+        stamp = memory.get(JAVA_INT_UNALIGNED, frame);
+        Frames.read(memory, frame, received.length(first + i), batch);
+        toFill.setAddress(filled + i, chunk);
+      }
+      received.consumeUpTo(first + count);
+      toFill.produceUpTo(filled + count);
+    }
+    int age = (int) (System.nanoTime() >> XdpFilter.STAMP_SHIFT) - stamp;
+    return (long) Math.max(0, age) << XdpFilter.STAMP_SHIFT;
+  }
+
+  /**
+   * Sends the replies to queries that came as frames, and takes them out of the batch. It leaves
+   * those that might need fragments, and those for which it has no frame free.
+   */
+  void sendReplies(DatagramBatch batch) {
+    synchronized (toSend) {
+      reclaim();
+      int next = toSend.produced();
+      for (int slot = batch.nextReply(0); slot >= 0 && free > 0; slot = batch.nextReply(slot + 1)) {
+        if (batch.station(slot) != DatagramBatch.NO_STATION
+            && batch.replyLength(slot) <= SharedPort.MAX_UNFRAGMENTED_BYTES) {
+          long frame = freeFrames[--free];
+          toSend.setAddress(next, frame);
+          toSend.setLength(next++, Frames.write(batch, slot, station, port, memory, frame));
+          batch.forgetReply(slot);
+        }
+      }
+      toSend.produceUpTo(next);
+      // Each call sends only a few frames, and none if the card is busy or down.
+      for (int done = toSend.consumed(), before = next; done != next && done != before; ) {
+        Linux.sendQueued(descriptor);
+        before = done;
+        done = toSend.consumed();
+      }
+    }
+  }
+
+  private void reclaim() {
+    int end = sent.produced();
+    for (int count = sent.consumed(); count != end; count++) {
+      freeFrames[free++] = sent.address(count);
+    }
+    sent.consumeUpTo(end);
+  }
+
+  /** No thread may use the queue afterwards. The socket lives on while a ring is mapped. */
+  void unmap() throws IOException {
+    for (XdpRing ring : List.of(received, toFill, toSend, sent)) {
+      ring.unmap();
+    }
+  }
+}
