@@ -20,6 +20,10 @@ SIOCETHTOOL = 0x8946
 ETHTOOL_STSO = 0x1F
 ETHTOOL_SGRO = 0x2C
 
+SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
+NICENESS = -10  # as our lookup workers have
+SLICE_NS = 100_000
+
 FIRST_HOST = "10.64.0.1"
 HOSTS = "10.64.0.0/10"
 
@@ -161,7 +165,14 @@ def _raise(namespace: str, interface: str, address: str, cpus: list[int]) -> Non
         _ip(f"netns exec {namespace} sh -c", f"echo {setting} > {file}")
     for queue, thread in enumerate(_threads_of(interface)):
         os.sched_setaffinity(thread, [cpus[queue % len(cpus)]])
-        os.sched_setscheduler(thread, os.SCHED_FIFO, os.sched_param(1))
+        _hasten(thread)
+
+
+def _hasten(thread: int) -> None:
+    """With the shortest slice, it runs as soon as it wakes, unless it has had its share."""
+    attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, int(os.environ.get("NN", NICENESS)), 0, SLICE_NS, 0, 0)
+    if ctypes.CDLL(None).syscall(SCHED_SETATTR[os.uname().machine], thread, attributes, 0):
+        raise Failure("cannot set the priority of a pair's thread")
 
 
 def _threads_of(interface: str) -> list[int]:

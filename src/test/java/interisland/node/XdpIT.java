@@ -154,9 +154,16 @@ class XdpIT {
   @Test
   void aQueryInFragmentsIsAnswered() {
     script(client, "ip route add 10.9.0.11 dev far mtu lock 68");
-    Seen seen = dig(SECOND_IPV4, "x".repeat(60) + ".earth", "TXT");
+    // dig would ignore the route's limit.
+    String ask =
+        """
+        exec 3<>/dev/udp/10.9.0.11/53
+        printf '\\0\\1\\1\\0\\0\\1\\0\\0\\0\\0\\0\\0\\74%060d\\5earth\\0\\0\\20\\0\\1' 0 >&3
+        timeout 5 dd bs=512 count=1 <&3 | grep -ao any
+        """;
+    Seen seen = watch("bash", "-c", ask);
     script(client, "ip route delete 10.9.0.11");
-    assertPath(seen, "\"any\"", 1, 1);
+    assertPath(seen, "any", 1, 1);
   }
 
   @Test
@@ -190,8 +197,12 @@ class XdpIT {
   }
 
   private Seen dig(Object... words) {
+    return watch("dig", "-r", "+tries=1", List.of(words));
+  }
+
+  private Seen watch(Object... command) {
     List<Long> before = counts();
-    String text = Shell.run(client, "dig", "-r", "+tries=1", List.of(words)).out();
+    String text = Shell.run(client, List.of(command)).out();
     List<Long> after = counts();
     return new Seen(text, after.get(0) - before.get(0), after.get(1) - before.get(1));
   }
