@@ -21,7 +21,6 @@ ETHTOOL_STSO = 0x1F
 ETHTOOL_SGRO = 0x2C
 
 SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
-NICENESS = -10  # as our lookup workers have
 SLICE_NS = 100_000
 
 FIRST_HOST = "10.64.0.1"
@@ -67,8 +66,8 @@ class Pairs(Network):
     """Two network namespaces that are joined by a veth pair for each server.
 
     Left alone, a pair is like loopback. So each queue gets a kernel thread on its receiver's
-    processors, which runs ahead of all else, as a card's interrupts would. A server then pays for
-    its queries' arrival and its replies' sending, and the load for the other two halves.
+    processors, where a card's interrupts would run. A server then pays for its queries' arrival and
+    its replies' sending, and the load for the other two halves.
     """
 
     def __init__(self, layout: Layout, xdp: bool) -> None:
@@ -170,7 +169,7 @@ def _raise(namespace: str, interface: str, address: str, cpus: list[int]) -> Non
 
 def _hasten(thread: int) -> None:
     """With the shortest slice, it runs as soon as it wakes, unless it has had its share."""
-    attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, int(os.environ.get("NN", NICENESS)), 0, SLICE_NS, 0, 0)
+    attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, 0, 0, SLICE_NS, 0, 0)
     if ctypes.CDLL(None).syscall(SCHED_SETATTR[os.uname().machine], thread, attributes, 0):
         raise Failure("cannot set the priority of a pair's thread")
 
