@@ -85,7 +85,9 @@ class XdpIT {
     folder = RunningLab.folder("xdp");
     config = folder.resolve("earth-1.toml");
     Shell.interisland("init", "earth", "--dir", folder, "--number=1", "--host=10.9.0.1").ok();
-    Shell.interisland("init", "luna", "--dir", folder.resolve("luna"), "--number=2", "--host=10.9.0.3").ok();
+    Shell.interisland(
+            "init", "luna", "--dir", folder.resolve("luna"), "--number=2", "--host=10.9.0.3")
+        .ok();
     append("federation.toml", Files.readString(folder.resolve("luna/party.toml")));
     append("zones/earth.zone", "large TXT" + (" " + "x".repeat(250)).repeat(4) + "\n* TXT any\n");
     Files.writeString(
@@ -131,7 +133,12 @@ class XdpIT {
     Seen seen = dig(gateway, "a.luna");
     assertThat(seen.in()).isZero();
     String ticket =
-        Pattern.compile("ticket=\\S+").matcher(seen.text()).results().findAny().orElseThrow().group();
+        Pattern.compile("ticket=\\S+")
+            .matcher(seen.text())
+            .results()
+            .findAny()
+            .orElseThrow()
+            .group();
     assertThat(dig(gateway, "+tcp", "a.luna").text()).contains(ticket);
   }
 
@@ -188,7 +195,8 @@ class XdpIT {
     assertThat(Shell.run(server, Shell.LAUNCHER, "check", config).ok())
         .contains("CAP_BPF", "round the host's firewall")
         .doesNotContain("no interface");
-    assertThat(Shell.run(client, Shell.LAUNCHER, "check", config).ok()).contains("no interface near");
+    assertThat(Shell.run(client, Shell.LAUNCHER, "check", config).ok())
+        .contains("no interface near");
   }
 
   private static void assertPath(Seen seen, String text, long in, long out) {

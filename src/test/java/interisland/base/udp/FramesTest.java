@@ -46,7 +46,8 @@ class FramesTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
   void aFrameThatIsCutOrHasAWrongBitIsDropped(int addressBytes) {
-    byte[] sound = frame(CLIENT, SERVER, bytes(addressBytes), bytes(addressBytes), 9, 53, bytes(31));
+    byte[] sound =
+        frame(CLIENT, SERVER, bytes(addressBytes), bytes(addressBytes), 9, 53, bytes(31));
     for (int length = sound.length - 19; length < sound.length; length++) {
       assertThat(read(Arrays.copyOf(sound, length))).isFalse();
     }
