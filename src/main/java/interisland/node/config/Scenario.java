@@ -68,8 +68,27 @@ public record Scenario(
    * @param duplicate the share delivered twice
    * @param reorder the share held back so that later ones pass
    */
-  public record Noise(double loss, int burst, double duplicate, double reorder) {
+  public record Noise(double loss, int burst, double duplicate, double reorder, Fades fades) {
     public static final Noise NONE = new Noise(0, 1, 0, 0);
+
+    public Noise(double loss, int burst, double duplicate, double reorder) {
+      this(loss, burst, duplicate, reorder, Fades.NONE);
+    }
+
+    public Noise with(Fades others) {
+      return new Noise(loss, burst, duplicate, reorder, others);
+    }
+  }
+
+  /**
+   * Times in which a contact loses everything. A fade ends by itself, where a burst lasts until it
+   * has taken its count of datagrams.
+   *
+   * @param share of all time, from 0 to 1
+   * @param lengthMs of one fade; another may follow at once
+   */
+  public record Fades(double share, long lengthMs) {
+    public static final Fades NONE = new Fades(0, 1000);
   }
 
   /** A contact as the emulator knows it. */
@@ -170,7 +189,13 @@ public record Scenario(
             share(section, "loss"),
             section.optional("burst").map(v -> v.count(1, 1_000_000)).orElse(1),
             share(section, "duplicate"),
-            share(section, "reorder"));
+            share(section, "reorder"),
+            new Fades(
+                share(section, "fade"),
+                section
+                    .optional("fade_s")
+                    .map(v -> Math.round(1000 * v.number(0.001, 1_000_000)))
+                    .orElse(Fades.NONE.lengthMs())));
     return plan.contacts(section).stream().map(c -> new NoisyContact(c, noise)).toList();
   }
 

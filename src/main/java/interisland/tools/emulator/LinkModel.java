@@ -3,6 +3,7 @@ package interisland.tools.emulator;
 import interisland.federation.plan.Window;
 import interisland.node.config.Blackout;
 import interisland.node.config.Scenario;
+import interisland.node.config.Scenario.Fades;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import java.util.List;
@@ -46,6 +47,8 @@ public final class LinkModel {
   private @Nullable Opening last;
   private double busyUntil;
   private int burstLeft;
+  private long fadeDrawnUntil = Long.MIN_VALUE;
+  private boolean faded;
   private boolean down;
 
   /** The contacts and blackouts are all of this one direction. */
@@ -98,7 +101,7 @@ public final class LinkModel {
       return Fate.OUTAGE;
     }
     Noise noise = opening.noise();
-    if (isLost(noise)) {
+    if (isFaded(noise.fades(), end) || isLost(noise)) {
       return Fate.LOST;
     }
     long arrival = end + opening.window().delayAt((long) start / 1000) * 1000;
@@ -125,6 +128,19 @@ public final class LinkModel {
 
   public long peakBitsPerSecond() {
     return contacts.stream().mapToLong(noisy -> noisy.contact().bitsPerSecond()).max().orElse(0);
+  }
+
+  /** Time is cut into periods of one fade's length, and each fades or not, whatever is sent. */
+  private boolean isFaded(Fades fades, long time) {
+    if (fades.share() == 0) {
+      return false;
+    }
+    if (time >= fadeDrawnUntil) {
+      long length = fades.lengthMs() * 1000;
+      fadeDrawnUntil = (Math.floorDiv(time, length) + 1) * length;
+      faded = happens(fades.share());
+    }
+    return faded;
   }
 
   /** Bursts begin just often enough for the share lost to be the contact's. */

@@ -41,6 +41,13 @@ class ScenarioTest {
   }
 
   @Test
+  void readsFades() throws IOException {
+    Scenario scenario = read(TEXT.replace("loss = 0.01", "fade = 0.05\nfade_s = 0.3"));
+    assertThat(scenario.contacts().getFirst().noise().fades())
+        .isEqualTo(new Scenario.Fades(0.05, 300));
+  }
+
+  @Test
   void readsWholeNumbersAndFractionsAlike() throws IOException {
     Scenario scenario = read(TEXT);
     assertThat(scenario.speed()).isEqualTo(2.5);
@@ -74,6 +81,8 @@ class ScenarioTest {
           loss = 0.01     | los = 0.01       | s.toml:16: los: unknown key
           loss = 0.01     | loss = 2         | s.toml:16: loss: must be from 0 to 1, not 2
           loss = 0.01     | loss = nan       | s.toml:16: loss: must be from 0 to 1
+          loss = 0.01     | fade = 2         | s.toml:16: fade: must be from 0 to 1, not 2
+          loss = 0.01     | fade_s = 0       | s.toml:16: fade_s: must be from 0.001 to
           nodes = 3       | nodes = 2.5      | s.toml:4: nodes: must be a whole number
           nodes = 3       | nodes = "3"      | s.toml:4: nodes: must be a number
           nodes = 3       | nodes =          | s.toml:4:

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.federation.plan.Contact;
 import interisland.node.config.Blackout;
+import interisland.node.config.Scenario.Fades;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.tools.emulator.LinkModel.Fate;
@@ -84,6 +85,29 @@ class LinkModelTest {
       assertThat(fate == Fate.LOST || run % 10 == 0).isTrue();
       run = fate == Fate.LOST ? run + 1 : 0;
     }
+  }
+
+  @Test
+  void fadesTakeTheirShareOfTimeInWholeLengths() {
+    List<Fate> fates = atFullRate(model(CONTACT, Noise.NONE.with(new Fades(0.2, 20))));
+    assertThat(Collections.frequency(fates, Fate.LOST)).isBetween(18_000, 22_000);
+    int run = 0;
+    for (Fate fate : fates.subList(fates.indexOf(Fate.CARRIED), fates.size())) {
+      assertThat(fate == Fate.LOST || run % 20 == 0).isTrue();
+      run = fate == Fate.LOST ? run + 1 : 0;
+    }
+  }
+
+  @Test
+  void aFadeEndsThoughNothingIsSent() {
+    LinkModel model = model(CONTACT, Noise.NONE.with(new Fades(0.2, 20)));
+    List<Fate> fates =
+        LongStream.range(0, 4000).mapToObj(i -> offer(model, 10 * SECOND + i * 25_000)).toList();
+    long lostTwice =
+        IntStream.range(1, fates.size())
+            .filter(i -> fates.get(i - 1) == Fate.LOST && fates.get(i) == Fate.LOST)
+            .count();
+    assertThat(lostTwice).as("a fifth of a fifth").isBetween(120L, 200L);
   }
 
   @Test
