@@ -62,7 +62,7 @@ final class Cargo {
     double loss =
         contacts.stream()
             .filter(each -> leg(each).equals(leg))
-            .mapToDouble(each -> each.noise().loss())
+            .mapToDouble(each -> 1 - (1 - each.noise().loss()) * (1 - each.noise().fades().share()))
             .min()
             .orElseThrow();
     long sent = (long) (bytes.getOrDefault(leg, 0L) * FRAMING / (1 - loss));

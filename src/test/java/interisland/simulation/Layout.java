@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.node.config.Scenario.Fades;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Genesis.OwnZone;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -221,7 +223,8 @@ final class Layout {
                 random.nextDouble(0.25),
                 random.nextInt(1, 6),
                 random.nextDouble(0.1),
-                random.nextDouble(0.2));
+                random.nextDouble(0.2),
+                fades(new SplittableRandom(every)));
     long bitsPerSecond = (long) (random.nextInt(500_000, 3_000_000) / blueprint.speed);
     blueprint.link(
         one,
@@ -230,6 +233,13 @@ final class Layout {
         bitsPerSecond,
         random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900),
         noise);
+  }
+
+  /** Half of the noisy links fade too, for 0.3 s or up to half a second of the nodes' timers. */
+  private Fades fades(RandomGenerator own) {
+    return own.nextBoolean()
+        ? Fades.NONE
+        : new Fades(own.nextDouble(0.1), own.nextLong(300, (long) (500 * blueprint.speed)));
   }
 
   /** Mission time that takes between so many milliseconds of the nodes' timers. */

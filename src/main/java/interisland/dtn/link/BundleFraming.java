@@ -10,7 +10,9 @@ import interisland.dtn.bundle.Reassembler;
 import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -21,6 +23,9 @@ final class BundleFraming {
 
   /** A complaint that may be due only to a directory that is behind. */
   record Doubt(String subject, String cause, Predicate<Topology> holds) {}
+
+  /** With its source, this tells a bundle from all others. */
+  private record Creation(long time, int sequence) {}
 
   /** The size of the largest datagram, with its IPv4 and UDP headers. */
   static final int MAX_PACKET_BYTES = 1500;
@@ -41,6 +46,10 @@ final class BundleFraming {
   private final VersionAlarms versions;
   private final Reassembler fragments = new Reassembler();
   private final Consumer<Doubt> doubts;
+
+  /** An entry lasts while {@link Copies} holds its frame, so that each copy is the same bundle. */
+  private final Map<Frame, Creation> repeated = new WeakHashMap<>();
+
   private int sequence;
 
   BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
@@ -54,15 +63,23 @@ final class BundleFraming {
   byte[] wrap(Topology topology, Keyring voice, String neighbour, Frame frame, long now) {
     byte[] body = frame.toBytes();
     byte[] tag = voice.mac(neighbour, body, 0, body.length);
+    Creation created =
+        frame instanceof Frame.Lone
+            ? repeated.computeIfAbsent(frame, _ -> create(now))
+            : create(now);
     return Bundle.of(
             Endpoint.ipn(topology.number(topology.self()), SERVICE),
             Endpoint.ipn(
                 topology.number(neighbour), frame instanceof Frame.Spare ? SPARE_SERVICE : SERVICE),
-            now,
-            sequence++ & 0xffff,
+            created.time(),
+            created.sequence(),
             LIFETIME_MS,
             new ByteWriter().raw(body).raw(tag).toBytes())
         .encode();
+  }
+
+  private Creation create(long now) {
+    return new Creation(now, sequence++ & 0xffff);
   }
 
   /** Empty for a fragment, a frame that we cannot read, and all that no known party sent to us. */

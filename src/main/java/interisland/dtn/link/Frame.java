@@ -24,6 +24,9 @@ sealed interface Frame {
    */
   record Source(int session, long sequence, long floor, byte[] packet) implements Frame {}
 
+  /** A packet that no code covers. The same bundle may come again, as one of its {@link Copies}. */
+  record Lone(Source source) implements Frame {}
+
   /**
    * The exclusive or of about half of a run of symbols, each padded with zeros.
    *
@@ -96,12 +99,8 @@ sealed interface Frame {
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter();
     switch (this) {
-      case Source source ->
-          out.u8(HEAD)
-              .u32(source.session())
-              .varint(source.sequence())
-              .varint(source.sequence() - source.floor())
-              .raw(source.packet());
+      case Source source -> write(source, out.u8(HEAD));
+      case Lone lone -> write(lone.source(), out.u8(HEAD | 9));
       case Repair repair ->
           out.u8(HEAD | 1)
               .u32(repair.session())
@@ -133,6 +132,13 @@ sealed interface Frame {
     return out.toBytes();
   }
 
+  private static void write(Source source, ByteWriter out) {
+    out.u32(source.session())
+        .varint(source.sequence())
+        .varint(source.sequence() - source.floor())
+        .raw(source.packet());
+  }
+
   private static void write(List<Outage> outages, ByteWriter out) {
     for (Outage each : outages) {
       ByteWriter entry = new ByteWriter().text(each.leg().from()).text(each.leg().to());
@@ -159,11 +165,7 @@ sealed interface Frame {
   static @Nullable Frame read(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return switch (in.u8() - HEAD) {
-      case 0 -> {
-        int session = in.u32();
-        long sequence = Ranges.number(in);
-        yield new Source(session, sequence, sequence - Ranges.number(in), rest(in));
-      }
+      case 0 -> source(in);
       case 1 ->
           new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
       case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
@@ -173,8 +175,15 @@ sealed interface Frame {
       case 6 -> new Query();
       case 7 -> spare(in);
       case 8 -> new Invitation();
+      case 9 -> new Lone(source(in));
       default -> null;
     };
+  }
+
+  private static Source source(ByteReader in) {
+    int session = in.u32();
+    long sequence = Ranges.number(in);
+    return new Source(session, sequence, sequence - Ranges.number(in), rest(in));
   }
 
   private static Spare spare(ByteReader in) {

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** All that comes from one neighbour. Every gateway of an island runs it; the leader reports. */
 final class HopReceiver {
-  /** A neighbour starts a session each time that it starts or changes leader. */
-  private static final int MAX_SESSIONS = 4;
+  /** A neighbour starts three sessions each time that it starts or changes leader. */
+  private static final int MAX_SESSIONS = 6;
 
   private static final long REPORT_REAL_MS = 25;
   private static final long MAX_REPORT_PAUSE_MS = 200;
 
   /** Reports take at most one part in so many of a thin return link. */
   private static final int REPORT_SHARE = 3;
+
+  /** Reports on a lone packet are a round trip over this apart, so all are in time. */
+  private static final int LONE_PAUSES_A_ROUND_TRIP = 256;
 
   /** Spare repair goes on in later contacts, but only from the neighbour's present session. */
   private static final long REMEMBER_MS = Duration.ofDays(3).toMillis();
@@ -32,6 +35,7 @@ final class HopReceiver {
   private boolean probed;
   private int reportBytes;
   private long interval;
+  private long loneInterval;
 
   HopReceiver(String neighbour, Predicate<Arrival> intake, BooleanSupplier full) {
     this.neighbour = neighbour;
@@ -69,7 +73,7 @@ final class HopReceiver {
     double wait = probed ? 0 : Double.POSITIVE_INFINITY;
     for (InboundSession session : sessions.values()) {
       if (session.owesReport() && !session.awaitsSaving()) {
-        wait = Math.min(wait, (double) (interval - Math.abs(now - session.reportedAt())));
+        wait = Math.min(wait, (double) (interval(session) - Math.abs(now - session.reportedAt())));
       }
     }
     return wait;
@@ -86,8 +90,14 @@ final class HopReceiver {
                 timing.clock().during(REPORT_REAL_MS),
                 REPORT_SHARE * window.sendingMs(reportBytes)),
             Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
+    loneInterval =
+        timing.isShort()
+            ? interval
+            : Math.max(
+                interval,
+                Math.max(Copies.FIRST_AGE_MS, timing.roundTrip() / LONE_PAUSES_A_ROUND_TRIP));
     for (InboundSession session : sessions.values()) {
-      if (session.reportDue(now, interval, timing.isShort())
+      if (session.reportDue(now, interval(session), timing.isShort())
           && (session.hasNews() || !full.getAsBoolean())) {
         Frame.Report report = session.report(now, timing.isShort());
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
@@ -101,10 +111,14 @@ final class HopReceiver {
     return null;
   }
 
+  private long interval(InboundSession session) {
+    return session.isLone() && !session.hasNews() ? loneInterval : interval;
+  }
+
   void restBefore(long time) {
     long latest = Long.MIN_VALUE;
     for (InboundSession session : sessions.values()) {
-      latest = Math.max(latest, session.activeAt());
+      latest = session.isLone() ? latest : Math.max(latest, session.activeAt());
     }
     for (InboundSession session : sessions.values()) {
       if (session.activeAt() < time) {

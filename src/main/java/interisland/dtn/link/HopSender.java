@@ -69,6 +69,10 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Carries the packets of a {@link Timing#isDeep deep} backlog, which no repair covers. */
   private final OutboundSession uncoded;
 
+  /** Carries the packets that leave alone, which only their {@link #copies} repair. */
+  private final OutboundSession lone;
+
+  private final Copies copies;
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
   private @Nullable OutboundSession inherited;
@@ -106,6 +110,9 @@ final class HopSender implements OutboundSession.Outcomes {
     this.progress = progress;
     this.current = new OutboundSession(neighbour, session, this);
     this.uncoded = new OutboundSession(neighbour, session + 1, this);
+    this.lone = new OutboundSession(neighbour, session + 2, this);
+    this.copies = new Copies(lone::isUnconfirmed);
+    sessions.put(lone.session, lone);
     sessions.put(current.session, current);
     sessions.put(uncoded.session, uncoded);
   }
@@ -118,7 +125,7 @@ final class HopSender implements OutboundSession.Outcomes {
               flight.session(), session -> new OutboundSession(neighbour, session, this))
           .inherit(flight, held.getOrDefault(flight.lane(), new Ranges()));
     }
-    schedule.sent(unconfirmed());
+    schedule.sent(spared());
     Flight latest = Collections.max(flights, Comparator.comparingLong(Flight::sentAt));
     inherited = requireNonNull(sessions.get(latest.session()));
     inherited.resume(custody, INHERITED_WINDOW);
@@ -139,7 +146,7 @@ final class HopSender implements OutboundSession.Outcomes {
     if (unanswered) {
       setSilent(true);
     }
-    schedule.forgetBefore(unconfirmed());
+    schedule.forgetBefore(spared());
     behind =
         !lanes.isEmpty()
             && (current.isBehindBy(MAX_BEHIND, timing, now)
@@ -148,11 +155,11 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   private boolean isOurs(OutboundSession session) {
-    return session.equals(current) || session.equals(uncoded);
+    return session.equals(current) || session.equals(uncoded) || session.equals(lone);
   }
 
   /**
-   * @param relied whether the neighbour is known to read spare repair, and there may be enough
+   * @param relied whether there may be enough spare repair to take the place of other repair
    */
   @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
     redundancy.relyOnSpare(relied && takesSpare(window, timing));
@@ -162,6 +169,7 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     redundancy.passTime(now, window.bitsPerSecond());
     schedule.passTime(window, now, timing.clock().speed());
+    copies.passTime(window, now);
     boolean shortHop = timing.isShort();
     if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
       probedAt = now;
@@ -172,6 +180,10 @@ final class HopSender implements OutboundSession.Outcomes {
       if (notice != null || shortHop) {
         return notice;
       }
+    }
+    Frame copy = copies.next();
+    if (copy != null) {
+      return copy;
     }
     int covered = current.encoder.size(now);
     if (covered == 0) {
@@ -189,7 +201,7 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     boolean ending = !shortHop && !lastWasUncoded && isEnding(window, now);
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
-    Frame source = ending || inheritedFirst ? null : source(timing, now);
+    Frame source = ending || inheritedFirst ? null : source(window, timing, now);
     if (source != null) {
       return source;
     }
@@ -232,7 +244,7 @@ final class HopSender implements OutboundSession.Outcomes {
         OptionalLong index =
             repeats.computeIfAbsent(lane, _ -> new Repeats(backlog, lane)).next(now, pauseMs);
         if (index.isPresent()) {
-          return take(lane, index.getAsLong(), timing, now);
+          return take(lane, index.getAsLong(), window, timing, now);
         }
       }
     }
@@ -246,11 +258,11 @@ final class HopSender implements OutboundSession.Outcomes {
   Frame.@Nullable Spare spare(Window window, Timing timing, double share) {
     if (!takesSpare(window, timing)
         || !schedule.isDue(window, share, timing.clock().speed())
-        || unconfirmed() == 0) {
+        || spared() == 0) {
       return null;
     }
     // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
-    long turn = (long) (spares++ * GOLDEN % 1 * unconfirmed());
+    long turn = (long) (spares++ * GOLDEN % 1 * spared());
     Frame.Spare spare = spare(turn, window);
     schedule.spareSent(spare == null ? 0 : spare.sum().length);
     return spare;
@@ -259,6 +271,9 @@ final class HopSender implements OutboundSession.Outcomes {
   private Frame.@Nullable Spare spare(long turn, Window window) {
     long before = 0;
     for (OutboundSession session : sessions.values()) {
+      if (session.equals(lone)) {
+        continue;
+      }
       if (turn < before + session.unconfirmed()) {
         session.recall(custody);
         return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
@@ -268,9 +283,15 @@ final class HopSender implements OutboundSession.Outcomes {
     return null;
   }
 
-  /** Mission time until {@link #spare} may have more. */
-  double spareWaitMs(Window window, Timing timing) {
-    return takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
+  /** How many unconfirmed packets spare repair covers. */
+  private long spared() {
+    return unconfirmed() - lone.unconfirmed();
+  }
+
+  /** Mission time until a copy or {@link #spare} repair may be due. */
+  double waitMs(Window window, Timing timing) {
+    double spare = takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
+    return Math.min(spare, copies.waitMs());
   }
 
   private boolean takesSpare(Window window, Timing timing) {
@@ -299,6 +320,7 @@ final class HopSender implements OutboundSession.Outcomes {
   void closeFlight() {
     current.closeFlight();
     uncoded.closeFlight();
+    lone.closeFlight();
   }
 
   void clockStepped(long forwardMs) {
@@ -310,7 +332,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   boolean hasWork() {
-    return silent || !lanes.isEmpty() || unconfirmed() > 0;
+    return silent || !lanes.isEmpty() || unconfirmed() > 0 || copies.hasWork();
   }
 
   long unconfirmed() {
@@ -341,7 +363,7 @@ final class HopSender implements OutboundSession.Outcomes {
     return !lanes.isEmpty() && lanes.getFirst().priority() < Packet.BULK_PRIORITY;
   }
 
-  private @Nullable Frame source(Timing timing, long now) {
+  private @Nullable Frame source(Window window, Timing timing, long now) {
     while (!lanes.isEmpty() && (!behind || isAwaited())) {
       int priority = nextPriority();
       List<CustodyQueue> equals =
@@ -349,7 +371,7 @@ final class HopSender implements OutboundSession.Outcomes {
       CustodyQueue lane = equals.get((int) (taken / TURN % equals.size()));
       boolean repliesWait = lanes.getFirst().priority() == Packet.REPLY_PRIORITY;
       boolean inTurn = lane.equals(CustodyQueue.reminders(neighbour));
-      Frame source = take(lane, inTurn ? nextReminder(lane) : 0, timing, now);
+      Frame source = take(lane, inTurn ? nextReminder(lane) : 0, window, timing, now);
 
       if (source != null) {
         replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
@@ -388,7 +410,8 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   /** Null if the lane has nothing from that index on. */
-  private @Nullable Frame take(CustodyQueue lane, long from, Timing timing, long now) {
+  private @Nullable Frame take(
+      CustodyQueue lane, long from, Window window, Timing timing, long now) {
     boolean fresh = backlog.ageMs(lane) < REPORTS_AN_AGE * reportMs(timing);
     for (OptionalLong index = backlog.take(lane, from);
         index.isPresent();
@@ -397,13 +420,17 @@ final class HopSender implements OutboundSession.Outcomes {
       if (packet != null) {
         taken++;
         backlog.sent(lane, packet.length, now);
+        if (copies.leavesAlone(queued(), now)) {
+          Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
+          copies.add(frame, window, firstCopyMs(timing), timing.answer(now).isPresent());
+          lastWasUncoded = false;
+          return frame;
+        }
         schedule.sent(1);
         lastWasUncoded =
             !timing.isShort() && timing.isDeep(queuedUntilEndOf(lane), packet.length, now);
         if (lastWasUncoded) {
-          Frame source = uncoded.send(lane, index.getAsLong(), packet, now);
-          uncoded.encoder.retireBelow(Ranges.LIMIT);
-          return source;
+          return uncoded.sendUncoded(lane, index.getAsLong(), packet, now);
         }
         redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
         return current.send(lane, index.getAsLong(), packet, now);
@@ -442,6 +469,12 @@ final class HopSender implements OutboundSession.Outcomes {
   private boolean isEnding(Window window, long now) {
     long tail = (long) Redundancy.MAX_TAIL * BundleFraming.MAX_PACKET_BYTES;
     return window.bytesLeft(now) < Math.min(tail, window.bytesLeft(window.startMs()) / 20);
+  }
+
+  /** On the shortest hops, a copy leaves only when the report is late. */
+  private static long firstCopyMs(Timing timing) {
+    long age = Math.max(Copies.FIRST_AGE_MS, timing.clock().during(REPORT_REAL_MS));
+    return Math.min(age, reportMs(timing));
   }
 
   private static long reportMs(Timing timing) {

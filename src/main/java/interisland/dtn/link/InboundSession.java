@@ -21,6 +21,9 @@ final class InboundSession {
 
   private static final int MAX_REPEATS = 160;
 
+  /** A lone packet's report is one datagram too, and its loss would cost a second bundle. */
+  private static final int LONE_REPORTS = Integer.getInteger("lone.reports", 3);
+
   /** On a short hop these last repeats are left out, as spare repair asks for a lost report. */
   private static final int SPARED_REPEATS = 32;
 
@@ -47,6 +50,7 @@ final class InboundSession {
   private long missed;
   private long unreported = Ranges.LIMIT;
   private int reportsOwed;
+  private boolean lone;
   private boolean asked;
   private boolean news;
   private long askedAt;
@@ -60,7 +64,6 @@ final class InboundSession {
   }
 
   void source(Frame.Source source, long now) {
-    savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
     long sequence = source.sequence();
     if (expected >= 0 && sequence >= expected && sequence - expected <= MAX_BURST) {
       missed += sequence - expected;
@@ -70,21 +73,41 @@ final class InboundSession {
       arrived++;
     }
     expected = Math.max(expected, sequence + 1);
+    take(source, now);
+  }
+
+  /** It says nothing of the loss to expect, since it may be any of its copies. */
+  void lone(Frame.Source source, long now) {
+    lone = true;
+    askIfKept(source.sequence(), now);
+    take(source, now);
+  }
+
+  boolean isLone() {
+    return lone;
+  }
+
+  private void askIfKept(long sequence, long now) {
+    if (kept.contains(sequence)) {
+      asked = true;
+      askedAt = now;
+    }
+  }
+
+  private void take(Frame.Source source, long now) {
+    savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
     if (source.floor() > floor) {
       floor = source.floor();
       kept.remove(0, floor);
       stripes.span.dropBelow(floor);
     }
-    learn(sequence, source.packet());
+    learn(source.sequence(), source.packet());
     readAll(now);
   }
 
   void repair(Frame.Repair repair, long now) {
     savedAllAt = unsaved.isEmpty() ? now : savedAllAt;
-    if (kept.contains(repair.start())) {
-      asked = true;
-      askedAt = now;
-    }
+    askIfKept(repair.start(), now);
     if (kept.firstAbsent(repair.start()) < repair.start() + repair.count()) {
       decoder(now).repair(repair);
       readAll(now);
@@ -106,7 +129,7 @@ final class InboundSession {
     activeAt = now;
     news = true;
     unsaved.remove(sequence, sequence + 1);
-    reportsOwed = Math.clamp(reportsOwed + 2L, MIN_REPEATS, MAX_REPEATS);
+    reportsOwed = lone ? LONE_REPORTS : Math.clamp(reportsOwed + 2L, MIN_REPEATS, MAX_REPEATS);
     if (durable) {
       kept.add(sequence);
       unreported = Math.min(unreported, sequence);
@@ -132,9 +155,10 @@ final class InboundSession {
   boolean reportDue(long now, long intervalMs, boolean shortHop) {
     // A repair that came just after a report was sent before that could arrive.
     asked &= shortHop && Math.abs(askedAt - reportedAt) >= intervalMs;
+    boolean patient = shortHop || lone;
     boolean saving =
         !unsaved.isEmpty()
-            && (!shortHop || Math.abs(now - savedAllAt) >= SAVING_INTERVALS * intervalMs);
+            && (!patient || Math.abs(now - savedAllAt) >= SAVING_INTERVALS * intervalMs);
     long pause = shortHop && awaitsSaving() ? SAVING_INTERVALS * intervalMs : intervalMs;
     return (reportsOwed > 0 || asked || saving) && Math.abs(now - reportedAt) >= pause;
   }

@@ -286,6 +286,7 @@ public final class Link {
 
   private static boolean isData(Frame frame) {
     return frame instanceof Frame.Source
+        || frame instanceof Frame.Lone
         || frame instanceof Frame.Repair
         || frame instanceof Frame.Spare;
   }
@@ -393,8 +394,8 @@ public final class Link {
     }
     Frame frame = neighbour.next(window, now, node.wire().spareShare());
     if (frame == null) {
-      double spareIn = neighbour.sender.spareWaitMs(window, neighbour.timing);
-      return pollMs(Math.min(spareIn, neighbour.receiver.waitMs(now)));
+      double repairIn = neighbour.sender.waitMs(window, neighbour.timing);
+      return pollMs(Math.min(repairIn, neighbour.receiver.waitMs(now)));
     }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
       pacer.sent(window, datagram.length);

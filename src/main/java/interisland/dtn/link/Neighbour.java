@@ -19,7 +19,6 @@ final class Neighbour {
   HopSender sender;
   Timing timing;
   private final Outages outages;
-  private boolean readsSpare;
   private long sentBytes;
   private long spareBytes;
   private long receivedBytes;
@@ -38,9 +37,9 @@ final class Neighbour {
     lastTag = tag;
     receivedBytes += bytes;
     heardAt = now;
-    readsSpare |= frame instanceof Frame.Spare;
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
+      case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
       case Frame.Spare spare ->
           receiver
@@ -61,10 +60,7 @@ final class Neighbour {
   @Nullable Frame next(Window window, long now, double spareShare) {
     Frame first = outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
-    first =
-        first != null
-            ? first
-            : sender.next(window, timing, now, readsSpare && spareShare >= RELIABLE_SHARE);
+    first = first != null ? first : sender.next(window, timing, now, spareShare >= RELIABLE_SHARE);
     return first != null ? first : sender.spare(window, timing, spareShare);
   }
 
@@ -83,6 +79,7 @@ final class Neighbour {
   private static boolean mayRevive(Frame frame) {
     return frame instanceof Frame.Probe
         || frame instanceof Frame.Invitation
+        || (frame instanceof Frame.Lone(Frame.Source alone) && mayRevive(alone))
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
 

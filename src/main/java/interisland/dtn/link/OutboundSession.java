@@ -81,6 +81,13 @@ final class OutboundSession {
     return new Frame.Source(session, sequence, unconfirmed.first(), packet);
   }
 
+  /** Sends a packet that no ordinary repair will cover. */
+  Frame.Source sendUncoded(CustodyQueue lane, long index, byte[] packet, long now) {
+    Frame.Source source = send(lane, index, packet, now);
+    encoder.retireBelow(Ranges.LIMIT);
+    return source;
+  }
+
   void closeFlight() {
     if (growing != null) {
       flights.put(growing.sequence(), growing);
@@ -259,6 +266,10 @@ final class OutboundSession {
 
   long unconfirmed() {
     return unconfirmed.size();
+  }
+
+  boolean isUnconfirmed(long sequence) {
+    return unconfirmed.contains(sequence);
   }
 
   private Optional<Timing.Answer> answer(Flight flight, Timing timing) {

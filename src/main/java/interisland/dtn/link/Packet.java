@@ -18,6 +18,9 @@ public record Packet(
   public static final int MAX_BYTES = 1360;
   public static final int LOWEST_PRIORITY = 7;
 
+  /** That of the streams' acknowledgements. */
+  public static final int ACK_PRIORITY = 0;
+
   /** Up to this priority, packets are mostly acknowledgements, for which nobody waits. */
   static final int ROUTINE_PRIORITY = 1;
 

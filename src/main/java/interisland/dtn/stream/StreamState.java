@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StreamState {
   static final List<Transport.Channel> CHANNELS = List.of(Transport.Channel.values());
-  static final int ACK_PRIORITY = 0;
+  static final int ACK_PRIORITY = Packet.ACK_PRIORITY;
 
   /** Fragments further ahead of delivery, about 2.6 GB, are dropped and come again. */
   static final long MAX_AHEAD = 2_000_000;

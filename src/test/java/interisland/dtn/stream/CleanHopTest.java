@@ -6,7 +6,6 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import org.junit.jupiter.api.Test;
@@ -24,19 +23,16 @@ class CleanHopTest {
   private long bitsPerSecond = 2_000_000;
 
   @Test
-  @KnownBug("quiet_link_cost")
   void aRequestAndItsReplyTakeFewDatagrams() {
-    takeFewerDatagramsThan(40, 570, 5, 4);
+    takeFewerDatagramsThan(40, 5, 4);
   }
 
   @Test
-  @KnownBug("quiet_link_cost")
   void soTheyDoOnAVeryLongHop() {
-    takeFewerDatagramsThan(100, 835, 240, 120);
+    takeFewerDatagramsThan(100, 240, 120);
   }
 
-  /** The ceiling holds today, so that the known bug cannot grow unseen. */
-  private void takeFewerDatagramsThan(int limit, int ceiling, long lightS, int heartbeats) {
+  private void takeFewerDatagramsThan(int limit, long lightS, int heartbeats) {
     open(lightS, heartbeats);
     space.recording = true;
 
@@ -45,19 +41,16 @@ class CleanHopTest {
     space.run(HOUR);
 
     assertThat(a.read("b", Channel.REPLY)).isOne();
-    assertThat(space.recorded.size()).isLessThan(ceiling);
-    assertThat(space.recorded.size()).as("quiet_link_cost").isLessThan(limit);
+    assertThat(space.recorded.size()).isLessThan(limit);
   }
 
   @Test
-  @KnownBug("quiet_link_cost")
   void aHeartbeatAMinuteTakesUnderFiveMegabytesADay() {
     open(5, 4);
     long before = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
     beat(60);
     long after = there.bytes + there.spareBytes + back.bytes + back.spareBytes;
-    assertThat(24 * (after - before)).isLessThan(17_600_000);
-    assertThat(24 * (after - before)).as("quiet_link_cost").isLessThan(5_000_000);
+    assertThat(24 * (after - before)).isLessThan(5_000_000);
   }
 
   @ParameterizedTest
@@ -83,30 +76,30 @@ class CleanHopTest {
 
   @ParameterizedTest
   @CsvSource({
-    "5, 4, REQUEST, 8",
-    "5, 4, REPLY, 50",
-    "5, 4, REQUEST, 100",
-    "5, 4, DELTA, 8",
-    "240, 120, REQUEST, 50",
-    "240, 120, DELTA, 20",
-    "1320, 600, REPLY, 100"
+    "5, 4, REQUEST, 300",
+    "5, 4, REPLY, 300",
+    "5, 4, REQUEST, 600",
+    "5, 4, DELTA, 300",
+    "240, 120, REQUEST, 300",
+    "240, 120, DELTA, 300",
+    "1320, 600, REPLY, 600"
   })
-  void itsFirstBurstCostsNoRoundTrip(long lightS, int heartbeats, Channel channel, int burst) {
+  void itsFirstFadeCostsNoRoundTrip(long lightS, int heartbeats, Channel channel, long fadeMs) {
     open(lightS, heartbeats);
     int read = b.read("a", channel);
-    lose(there, burst);
+    space.fade(there, fadeMs);
     a.write("b", channel, 1, 60);
-    assertThat(space.runUntil(() -> b.read("a", channel) > read, 2 * lightMs)).isTrue();
+    assertThat(space.runUntil(() -> b.read("a", channel) > read, lightMs + 2 * SECOND)).isTrue();
   }
 
   @Test
-  void itsFirstLossCostsNoRoundTripAndThenARequestOutlivesABurst() {
+  void itsFirstLossCostsNoRoundTripAndThenARequestOutlivesAFade() {
     open(240, 120);
     lose(there, 1);
     requestArrivesWithin(2 * SECOND);
     beat(20);
 
-    lose(there, 100);
+    space.fade(there, 600);
     requestArrivesWithin(2 * SECOND);
   }
 
@@ -114,12 +107,6 @@ class CleanHopTest {
   void aLossOnAThinHopCostsNoRoundTrip() {
     bitsPerSecond = 9600;
     open(5, 4);
-    // A sender relies on spare repair only once it has had some.
-    for (int i = 0; i < 200 && back.spareBytes == 0; i++) {
-      b.write("a", Channel.REPLY, 1, 150);
-      space.run(MINUTE);
-    }
-    assertThat(back.spareBytes).isPositive();
     for (int i = 0; i < 5; i++) {
       lose(there, i == 4 ? 1 : 0);
       requestArrivesWithin(2 * SECOND);
@@ -128,9 +115,9 @@ class CleanHopTest {
   }
 
   @Test
-  void aRequestOutlivesABurstSoonAfterTheHopHasOpened() {
+  void aRequestOutlivesAFadeSoonAfterTheHopHasOpened() {
     open(240, 20);
-    lose(there, 100);
+    space.fade(there, 600);
     requestArrivesWithin(2 * SECOND);
   }
 

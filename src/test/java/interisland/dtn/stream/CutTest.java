@@ -64,7 +64,7 @@ class CutTest {
   }
 
   @Test
-  void aShortFlowGetsNoOtherRepairOnceTheNeighbourIsKnownToReadIt() {
+  void aShortFlowGetsNoOtherRepair() {
     space.link("a", "b", ALWAYS, RATE, DELAY, loss(0.05, 50)).publish();
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
@@ -74,18 +74,6 @@ class CutTest {
     a.write("b", Channel.DELTA, 8, 130_000);
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 8, DELAY + 7 * SECOND)).isTrue();
     assertThat(there.bytes - before).isLessThan(8 * 130_000 * 112 / 100);
-  }
-
-  @Test
-  void aNeighbourThatIgnoresItStillGetsOrdinaryRepair() {
-    space.link("a", "b", ALWAYS, RATE, DELAY, loss(0.05, 1)).publish();
-    space.losesSpare = true;
-    Island a = new Island(space, "a");
-    Island b = new Island(space, "b");
-    b.write("a", Channel.DELTA, 1, 150);
-    space.run(HOUR);
-    a.write("b", Channel.DELTA, 8, 130_000);
-    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 8, DELAY + 7 * SECOND)).isTrue();
   }
 
   @Test

@@ -27,14 +27,14 @@ class QuietHopTest {
   }
 
   @Test
-  void aMessageTakesOneSpareAndItsAckNoneAndEachOneReport() {
+  void aMessageAndItsAckGoOnceAndHaveOneReportEach() {
     loseFirst(0, 0);
     for (int minute = 0; minute < 20; minute++) {
       a.write("b", Channel.DELTA, 1, 150);
       space.run(MINUTE);
     }
     assertThat(b.read("a", Channel.DELTA)).isEqualTo(20);
-    assertThat(there).hasValue(20 * 3);
+    assertThat(there).hasValue(20 * 2);
     assertThat(back).hasValue(20 * 2);
   }
 
@@ -82,9 +82,9 @@ class QuietHopTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 10, 100})
-  void aRequestOutlivesABurstWithoutBeingSentAgain(int burst) {
-    loseFirst(burst, 0);
+  @ValueSource(ints = {300, 600, 1200})
+  void aRequestOutlivesAFadeWithoutBeingSentAgain(int fadeMs) {
+    space.fade(space.direction("a", "b"), fadeMs);
     a.write("b", Channel.REQUEST, 1, 60);
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 2 * SECOND)).isTrue();
     assertThat(space.direction("a", "b").packets).isOne();

@@ -13,9 +13,12 @@ import interisland.federation.trust.Keyring;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.tools.emulator.LinkModel;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -32,6 +35,7 @@ final class Space {
   static final long DAY = 24 * HOUR;
 
   private static final byte SOURCE_FRAME = 0x20;
+  private static final byte LONE_FRAME = 0x29;
 
   /** One direction, and what was offered to it. */
   static final class Direction {
@@ -42,7 +46,10 @@ final class Space {
     /** Not among the bytes. */
     long spareBytes;
 
+    /** Bundles that carry a packet. A copy is the same bundle, so it does not count. */
     long packets;
+
+    private final Set<ByteBuffer> lone = new HashSet<>();
     long largest;
     long refused;
 
@@ -58,7 +65,6 @@ final class Space {
   final List<byte[]> recorded = new ArrayList<>();
   boolean recording;
   double spareShare = 1;
-  boolean losesSpare;
   Federation federation = new Federation(List.of(), List.of());
   Routes routes = new Routes(List.of());
   private final Scheduler.Host ether = scheduler.newHost();
@@ -152,6 +158,12 @@ final class Space {
     direction(other, one).down = down;
   }
 
+  /** Loses all that is sent one way, from now for so long. */
+  void fade(Direction direction, long missionMs) {
+    long until = clock.now() + missionMs;
+    direction.drop = () -> clock.now() < until;
+  }
+
   void listen(String party, Consumer<byte[]> receiver, Runnable planChanged) {
     receivers.put(party, receiver);
     planListeners.put(party, planChanged);
@@ -166,9 +178,7 @@ final class Space {
     return new ConvergenceLayer() {
       @Override
       public void send(String party, byte[] datagram) {
-        if (!losesSpare || !ConvergenceLayer.isSpare(datagram)) {
-          wire.send(party, datagram);
-        }
+        wire.send(party, datagram);
       }
 
       @Override
@@ -189,7 +199,11 @@ final class Space {
       } else {
         direction.bytes += datagram.length;
       }
-      direction.packets += Bundle.decode(datagram).payload()[0] == SOURCE_FRAME ? 1 : 0;
+      byte kind = Bundle.decode(datagram).payload()[0];
+      if (kind == SOURCE_FRAME
+          || (kind == LONE_FRAME && direction.lone.add(ByteBuffer.wrap(datagram)))) {
+        direction.packets++;
+      }
       direction.largest = Math.max(direction.largest, datagram.length);
       direction.model.setDown(direction.down || direction.drop.getAsBoolean());
       if (recording) {

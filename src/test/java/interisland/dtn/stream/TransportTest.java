@@ -91,12 +91,11 @@ class TransportTest {
   }
 
   @Test
-  void aLoneRequestSurvivesABurstOfAHundred() {
+  void aLoneRequestSurvivesAFadeAsLongAsAHundredDatagrams() {
     Space space = pair(1, RATE, 10 * MINUTE);
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
-    AtomicInteger seen = new AtomicInteger();
-    space.direction("a", "b").drop = () -> seen.incrementAndGet() <= 100;
+    space.fade(space.direction("a", "b"), 600);
     a.write("b", Channel.REQUEST, 1, 60);
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 10 * MINUTE + 2 * SECOND))
         .isTrue();

@@ -1,0 +1,131 @@
+package interisland.dtn.link;
+
+import interisland.federation.plan.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The repair of packets that leave alone: each goes again as it is, at ages that grow by half,
+ * until it is reported. So a fade delays it by at most half as long again as it lasts. Ages count
+ * only time in contact. The schedules that were tried are in journal/lone-messages.md.
+ */
+final class Copies {
+  /** The least time between two copies on a long hop. */
+  static final long FIRST_AGE_MS = Long.getLong("lone.first", 1000);
+
+  private static final double GROWTH = Double.parseDouble(System.getProperty("lone.growth", "1.5"));
+
+  /** With more in the queue, or more in a short while, a code is cheaper than copies. */
+  private static final int MAX_QUEUED = 4;
+
+  private static final int MAX_RECENT = 8;
+  private static final long RECENT_MS = 4000;
+
+  /** A packet for which no host waits takes one part in so many of a link, after its first copy. */
+  private static final int SHARE = 200;
+
+  /** A later acknowledgement makes up for a lost one. */
+  private static final int OF_AN_ACKNOWLEDGEMENT = 2;
+
+  /** Where no report can come, the packet's source answers for it after so many. */
+  private static final int WITHOUT_A_WAY_BACK = 4;
+
+  private static final class Sent {
+    final Frame.Lone frame;
+    final long at;
+    final long leastGapMs;
+    final boolean reportable;
+    int left;
+    long dueAt;
+
+    Sent(Frame.Lone frame, long at, long leastGapMs, boolean reportable) {
+      this.frame = frame;
+      this.at = at;
+      this.leastGapMs = leastGapMs;
+      this.reportable = reportable;
+    }
+  }
+
+  private final LongPredicate unconfirmed;
+  private final List<Sent> sent = new ArrayList<>();
+  private final long[] recent = new long[MAX_RECENT];
+  private long packets;
+  private boolean flowing;
+  private long inContact;
+  private long passedAt = Long.MAX_VALUE;
+
+  Copies(LongPredicate unconfirmed) {
+    this.unconfirmed = unconfirmed;
+  }
+
+  /** Call it while the window is open, before all else. */
+  void passTime(Window window, long now) {
+    inContact += Math.max(0, now - Math.max(passedAt, window.startMs()));
+    passedAt = now;
+  }
+
+  /**
+   * Counts a packet that leaves now with so many behind it, and says whether it is alone. Once one
+   * is not, none is until the queue has emptied.
+   */
+  boolean leavesAlone(long behind, long now) {
+    int slot = (int) (packets++ % MAX_RECENT);
+    boolean alone = !flowing && behind < MAX_QUEUED && Math.abs(now - recent[slot]) >= RECENT_MS;
+    recent[slot] = now;
+    flowing = !alone && behind > 0;
+    return alone;
+  }
+
+  /**
+   * @param firstAgeMs when its first copy is due
+   * @param reportable whether the plan has a way back
+   */
+  void add(Frame.Lone frame, Window window, long firstAgeMs, boolean reportable) {
+    Packet packet = Packet.read(frame.source().packet());
+    long bytes = frame.source().packet().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
+    long gapMs = Math.max(firstAgeMs, window.sendingMs((packet.awaited() ? 2 : SHARE) * bytes));
+    Sent entry = new Sent(frame, inContact, gapMs, reportable);
+    entry.left =
+        packet.priority() == Packet.ACK_PRIORITY
+            ? OF_AN_ACKNOWLEDGEMENT
+            : reportable ? Integer.MAX_VALUE : WITHOUT_A_WAY_BACK;
+    entry.dueAt = inContact + Math.max(firstAgeMs, window.sendingMs(2 * bytes));
+    sent.add(entry);
+  }
+
+  /** A copy that is due, which then counts as sent. */
+  Frame.@Nullable Lone next() {
+    forgetSettled();
+    for (Sent entry : sent) {
+      if (entry.dueAt <= inContact) {
+        entry.left--;
+        entry.dueAt =
+            inContact + Math.max(entry.leastGapMs, (long) ((inContact - entry.at) * (GROWTH - 1)));
+        return entry.frame;
+      }
+    }
+    return null;
+  }
+
+  /** Mission time until the next is due. */
+  double waitMs() {
+    return sent.stream()
+        .mapToDouble(entry -> (double) (entry.dueAt - inContact))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  boolean hasWork() {
+    forgetSettled();
+    return !sent.isEmpty();
+  }
+
+  private void forgetSettled() {
+    sent.removeIf(
+        entry ->
+            entry.left == 0
+                || (entry.reportable && !unconfirmed.test(entry.frame.source().sequence())));
+  }
+}
