@@ -13,9 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Copies {
   /** The least time between two copies on a long hop. */
-  static final long FIRST_AGE_MS = Long.getLong("lone.first", 1000);
-
-  private static final double GROWTH = Double.parseDouble(System.getProperty("lone.growth", "1.5"));
+  static final long FIRST_AGE_MS = 1000;
 
   /** With more in the queue, or more in a short while, a code is cheaper than copies. */
   private static final int MAX_QUEUED = 4;
@@ -102,7 +100,7 @@ final class Copies {
       if (entry.dueAt <= inContact) {
         entry.left--;
         entry.dueAt =
-            inContact + Math.max(entry.leastGapMs, (long) ((inContact - entry.at) * (GROWTH - 1)));
+            inContact + Math.max(entry.leastGapMs, (inContact - entry.at) / 2);
         return entry.frame;
       }
     }

@@ -22,7 +22,7 @@ final class InboundSession {
   private static final int MAX_REPEATS = 160;
 
   /** A lone packet's report is one datagram too, and its loss would cost a second bundle. */
-  private static final int LONE_REPORTS = Integer.getInteger("lone.reports", 3);
+  private static final int LONE_REPORTS = 3;
 
   /** On a short hop these last repeats are left out, as spare repair asks for a lost report. */
   private static final int SPARED_REPEATS = 32;
