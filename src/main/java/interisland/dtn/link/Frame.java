@@ -27,6 +27,9 @@ sealed interface Frame {
   /** A packet that no code covers. The same bundle may come again, as one of its {@link Copies}. */
   record Lone(Source source) implements Frame {}
 
+  /** A packet that nothing repairs, and that is reported once. */
+  record Once(Source source) implements Frame {}
+
   /**
    * The exclusive or of about half of a run of symbols, each padded with zeros.
    *
@@ -101,6 +104,7 @@ sealed interface Frame {
     switch (this) {
       case Source source -> write(source, out.u8(HEAD));
       case Lone lone -> write(lone.source(), out.u8(HEAD | 9));
+      case Once once -> write(once.source(), out.u8(HEAD | 10));
       case Repair repair ->
           out.u8(HEAD | 1)
               .u32(repair.session())
@@ -176,6 +180,7 @@ sealed interface Frame {
       case 7 -> spare(in);
       case 8 -> new Invitation();
       case 9 -> new Lone(source(in));
+      case 10 -> new Once(source(in));
       default -> null;
     };
   }

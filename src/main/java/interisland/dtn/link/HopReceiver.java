@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that comes from one neighbour. Every gateway of an island runs it; the leader reports. */
 final class HopReceiver {
-  /** A neighbour starts three sessions each time that it starts or changes leader. */
-  private static final int MAX_SESSIONS = 6;
+  /** A neighbour starts four sessions each time that it starts or changes leader. */
+  private static final int MAX_SESSIONS = 8;
 
   private static final long REPORT_REAL_MS = 25;
   private static final long MAX_REPORT_PAUSE_MS = 200;

@@ -72,6 +72,9 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Carries the packets that leave alone, which only their {@link #copies} repair. */
   private final OutboundSession lone;
 
+  /** Carries lone {@link Packet#pulse pulses}, which nothing repairs. */
+  private final OutboundSession pulses;
+
   private final Copies copies;
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
@@ -95,6 +98,12 @@ final class HopSender implements OutboundSession.Outcomes {
   /** A probe was answered and no report has followed, so another invitation would not help. */
   private boolean answeredOnly;
 
+  /**
+   * A pulse went unanswered. One lost datagram does that, so pulses get copies until the neighbour
+   * answers or is found silent.
+   */
+  private boolean doubted;
+
   private boolean behind;
   private boolean lastWasUncoded;
 
@@ -111,6 +120,8 @@ final class HopSender implements OutboundSession.Outcomes {
     this.current = new OutboundSession(neighbour, session, this);
     this.uncoded = new OutboundSession(neighbour, session + 1, this);
     this.lone = new OutboundSession(neighbour, session + 2, this);
+    this.pulses = new OutboundSession(neighbour, session + 3, this);
+    sessions.put(pulses.session, pulses);
     this.copies = new Copies(lone::isUnconfirmed);
     sessions.put(lone.session, lone);
     sessions.put(current.session, current);
@@ -140,7 +151,9 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
     boolean unanswered = false;
     for (OutboundSession session : sessions.values()) {
-      unanswered |= session.expire(timing, now, answeredAt, busy);
+      boolean expired = session.expire(timing, now, answeredAt, busy);
+      doubted |= expired;
+      unanswered |= expired && !session.equals(pulses);
     }
     sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
@@ -155,7 +168,11 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   private boolean isOurs(OutboundSession session) {
-    return session.equals(current) || session.equals(uncoded) || session.equals(lone);
+    return session.equals(current) || session.equals(uncoded) || isLone(session);
+  }
+
+  private boolean isLone(OutboundSession session) {
+    return session.equals(lone) || session.equals(pulses);
   }
 
   /**
@@ -271,7 +288,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private Frame.@Nullable Spare spare(long turn, Window window) {
     long before = 0;
     for (OutboundSession session : sessions.values()) {
-      if (session.equals(lone)) {
+      if (isLone(session)) {
         continue;
       }
       if (turn < before + session.unconfirmed()) {
@@ -285,7 +302,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** How many unconfirmed packets spare repair covers. */
   private long spared() {
-    return unconfirmed() - lone.unconfirmed();
+    return unconfirmed() - lone.unconfirmed() - pulses.unconfirmed();
   }
 
   /** Mission time until a copy or {@link #spare} repair may be due. */
@@ -314,13 +331,12 @@ final class HopSender implements OutboundSession.Outcomes {
   void answered(long now) {
     answeredOnly |= silent;
     answeredAt = now;
+    doubted = false;
     setSilent(false);
   }
 
   void closeFlight() {
-    current.closeFlight();
-    uncoded.closeFlight();
-    lone.closeFlight();
+    sessions.values().forEach(OutboundSession::closeFlight);
   }
 
   void clockStepped(long forwardMs) {
@@ -421,9 +437,12 @@ final class HopSender implements OutboundSession.Outcomes {
         taken++;
         backlog.sent(lane, packet.length, now);
         if (copies.leavesAlone(queued(), now)) {
+          lastWasUncoded = false;
+          if (Packet.read(packet).pulse() && !doubted) {
+            return new Frame.Once(pulses.sendUncoded(lane, index.getAsLong(), packet, now));
+          }
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
           copies.add(frame, window, firstCopyMs(timing), timing.answer(now).isPresent());
-          lastWasUncoded = false;
           return frame;
         }
         schedule.sent(1);

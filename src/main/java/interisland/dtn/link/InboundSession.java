@@ -50,7 +50,10 @@ final class InboundSession {
   private long missed;
   private long unreported = Ranges.LIMIT;
   private int reportsOwed;
-  private boolean lone;
+
+  /** How often each packet is reported, or 0 where that follows their number. */
+  private int loneReports;
+
   private boolean asked;
   private boolean news;
   private long askedAt;
@@ -78,13 +81,18 @@ final class InboundSession {
 
   /** It says nothing of the loss to expect, since it may be any of its copies. */
   void lone(Frame.Source source, long now) {
-    lone = true;
+    loneReports = LONE_REPORTS;
     askIfKept(source.sequence(), now);
     take(source, now);
   }
 
+  void once(Frame.Source source, long now) {
+    loneReports = 1;
+    take(source, now);
+  }
+
   boolean isLone() {
-    return lone;
+    return loneReports > 0;
   }
 
   private void askIfKept(long sequence, long now) {
@@ -129,7 +137,7 @@ final class InboundSession {
     activeAt = now;
     news = true;
     unsaved.remove(sequence, sequence + 1);
-    reportsOwed = lone ? LONE_REPORTS : Math.clamp(reportsOwed + 2L, MIN_REPEATS, MAX_REPEATS);
+    reportsOwed = isLone() ? loneReports : Math.clamp(reportsOwed + 2L, MIN_REPEATS, MAX_REPEATS);
     if (durable) {
       kept.add(sequence);
       unreported = Math.min(unreported, sequence);
@@ -155,7 +163,7 @@ final class InboundSession {
   boolean reportDue(long now, long intervalMs, boolean shortHop) {
     // A repair that came just after a report was sent before that could arrive.
     asked &= shortHop && Math.abs(askedAt - reportedAt) >= intervalMs;
-    boolean patient = shortHop || lone;
+    boolean patient = shortHop || isLone();
     boolean saving =
         !unsaved.isEmpty()
             && (!patient || Math.abs(now - savedAllAt) >= SAVING_INTERVALS * intervalMs);

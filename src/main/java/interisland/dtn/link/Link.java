@@ -287,6 +287,7 @@ public final class Link {
   private static boolean isData(Frame frame) {
     return frame instanceof Frame.Source
         || frame instanceof Frame.Lone
+        || frame instanceof Frame.Once
         || frame instanceof Frame.Repair
         || frame instanceof Frame.Spare;
   }

@@ -40,6 +40,7 @@ final class Neighbour {
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
+      case Frame.Once(Frame.Source source) -> receiver.session(source.session()).once(source, now);
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
       case Frame.Spare spare ->
           receiver

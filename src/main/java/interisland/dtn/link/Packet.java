@@ -11,10 +11,11 @@ import interisland.base.codec.ByteWriter;
  * @param destination a node number, or 0 if the contents are a {@link MulticastPacket}
  * @param priority from 0, which goes first, to {@link #LOWEST_PRIORITY}
  * @param awaited whether a host waits for it, which earns it more spare copies
+ * @param pulse whether the next will do as well, so that it needs no repair
  * @param hops how many custodians have passed it on
  */
 public record Packet(
-    long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
+    long source, long destination, int priority, boolean awaited, boolean pulse, int hops, byte[] sealed) {
   public static final int MAX_BYTES = 1360;
   public static final int LOWEST_PRIORITY = 7;
 
@@ -31,9 +32,14 @@ public record Packet(
 
   static final int MAX_HOPS = 32;
   private static final int AWAITED = 0x80;
+  private static final int PULSE = 0x40;
 
   /** That of the directory, whose messages are never awaited. */
   public static final int NOTICE_PRIORITY = 2;
+
+  public Packet(long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
+    this(source, destination, priority, awaited, false, hops, sealed);
+  }
 
   /** A packet for the directory of any party, a relay included. See {@link Notices}. */
   public static Packet notice(long source, long destination, byte[] sealed) {
@@ -55,6 +61,7 @@ public record Packet(
         destination,
         flags & LOWEST_PRIORITY,
         (flags & AWAITED) != 0,
+        (flags & PULSE) != 0,
         hops,
         in.raw(in.remaining()));
   }
@@ -63,13 +70,13 @@ public record Packet(
     return new ByteWriter()
         .varint(source)
         .varint(destination)
-        .u8(priority | (awaited ? AWAITED : 0))
+        .u8(priority | (awaited ? AWAITED : 0) | (pulse ? PULSE : 0))
         .u8(hops)
         .raw(sealed)
         .toBytes();
   }
 
   Packet passedOn() {
-    return new Packet(source, destination, priority, awaited, hops + 1, sealed);
+    return new Packet(source, destination, priority, awaited, pulse, hops + 1, sealed);
   }
 }

@@ -101,6 +101,8 @@ final class PeerStreams {
 
   public Timeliness timeliness = new Timeliness();
 
+  public Pulses pulses = new Pulses();
+
   public List<Streams> channels = List.of();
 
   /** What our stream frames give as our epoch. */

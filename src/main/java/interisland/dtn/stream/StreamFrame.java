@@ -21,6 +21,7 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
   private static final int LAST = 0x08;
   private static final int RENEWED = 0x10;
   private static final int TIMED = 0x20;
+  private static final int PULSE = 0x40;
 
   /** The context in which stream frames are sealed. */
   static byte[] context() {
@@ -48,10 +49,20 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
   }
 
   /**
+   * A whole message outside its channel's order. See {@link Pulses}.
+   *
+   * @param after how many of the channel's fragments were written before it
+   */
+  record Pulse(boolean renewed, Transport.Channel channel, long number, long after, byte[] bytes)
+      implements Body {}
+
+  /**
    * For each channel, the fragments that are durable at the receiver, as {@link Ranges}, and how
    * many of its own fragments, from the first, it has had acknowledged.
+   *
+   * @param pulse the highest number of a pulse that has come
    */
-  record Ack(boolean renewed, List<byte[]> channels, List<Long> settled) implements Body {}
+  record Ack(boolean renewed, List<byte[]> channels, List<Long> settled, long pulse) implements Body {}
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
@@ -61,10 +72,16 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
         cover.chain().write(begin(out, KEY_FRAME));
         write(out.u8(flags(cover.head())), cover.head());
       }
+      case Pulse pulse ->
+          begin(out, PULSE | (pulse.renewed() ? RENEWED : 0) | pulse.channel().code())
+              .varint(pulse.number())
+              .varint(pulse.after())
+              .raw(pulse.bytes());
       case Ack ack -> {
         begin(out, (ack.renewed() ? RENEWED : 0) | ACK);
         ack.channels().forEach(out::sized);
         ack.settled().forEach(out::varint);
+        out.varint(ack.pulse());
       }
     }
     return out.toBytes();
@@ -95,22 +112,32 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
     if (kind == ACK) {
       List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> in.sized()).toList();
       List<Long> settled = StreamState.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
-      return new StreamFrame(epoch, theirEpoch, time, new Ack(renewed, channels, settled));
+      return new StreamFrame(epoch, theirEpoch, time, new Ack(renewed, channels, settled, Ranges.number(in)));
     }
     if (kind == KEY_FRAME) {
       Chain chain = Chain.read(in, StreamState.MAX_MESSAGE_FRAGMENTS);
       return new StreamFrame(epoch, theirEpoch, time, new KeyFrame(readPiece(in.u8(), in), chain));
     }
+    if ((flags & PULSE) != 0) {
+      Pulse pulse =
+          new Pulse(
+              renewed, channel(flags), Ranges.number(in), Ranges.number(in), in.raw(in.remaining()));
+      return new StreamFrame(epoch, theirEpoch, time, pulse);
+    }
     return new StreamFrame(epoch, theirEpoch, time, readPiece(flags, in));
   }
 
-  private static Piece readPiece(int flags, ByteReader in) {
+  private static Transport.Channel channel(int flags) {
     if ((flags & ACK) >= StreamState.CHANNELS.size()) {
       throw new MalformedException("a fragment is for an unknown channel");
     }
+    return StreamState.CHANNELS.get(flags & ACK);
+  }
+
+  private static Piece readPiece(int flags, ByteReader in) {
     return new Piece(
         (flags & RENEWED) != 0,
-        StreamState.CHANNELS.get(flags & ACK),
+        channel(flags),
         Ranges.number(in),
         (flags & LAST) != 0,
         in.raw(in.remaining()));

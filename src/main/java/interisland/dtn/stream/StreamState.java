@@ -122,6 +122,14 @@ final class StreamState {
     }
   }
 
+  void pulse(String to, Transport.Channel channel, byte[] message) {
+    PeerStreams them = correspondents.change(to);
+    StreamFrame.Pulse pulse =
+        new StreamFrame.Pulse(
+            them.outgoingRenewed, channel, ++them.pulses.sent, them.on(channel).next, message);
+    post(them, priority(channel), false, pulse);
+  }
+
   /** Even an empty message has one fragment. */
   static List<byte[]> cut(byte[] message, int fragmentBytes) {
     List<byte[]> fragments = new ArrayList<>();
@@ -184,7 +192,7 @@ final class StreamState {
     List<byte[]> channels =
         them.channels.stream().map(each -> each.received.toBytes(ACK_BYTES_PER_CHANNEL)).toList();
     List<Long> settled = them.channels.stream().map(PeerStreams.Streams::settled).toList();
-    post(them, ACK_PRIORITY, false, new StreamFrame.Ack(them.incomingRenewed, channels, settled));
+    post(them, ACK_PRIORITY, false, new StreamFrame.Ack(them.incomingRenewed, channels, settled, them.pulses.heard));
   }
 
   /** Takes a packet for this island, which may hold anything. */
@@ -330,7 +338,21 @@ final class StreamState {
           sharedPayloads.covered(them, cover);
         }
       }
+      case StreamFrame.Pulse pulse -> keep(them, pulse);
       case StreamFrame.Ack ack -> discharge(them, ack);
+    }
+  }
+
+  /** One that is out of place is acknowledged, which tells a sender that has gone back in time. */
+  private void keep(PeerStreams them, StreamFrame.Pulse pulse) {
+    boolean kept = pulse.renewed() == them.incomingRenewed && them.pulses.add(pulse);
+    them.owesAck |= !kept || pulse.after() < them.on(pulse.channel()).delivered;
+    handPulses(them, pulse.channel());
+  }
+
+  private void handPulses(PeerStreams them, Transport.Channel channel) {
+    for (StreamFrame.Pulse pulse : them.pulses.takeDue(channel, them.on(channel).delivered)) {
+      read(them, channel, pulse.bytes());
     }
   }
 
@@ -378,8 +400,11 @@ final class StreamState {
     }
   }
 
-  /** Whether they hold a fragment that we have not written, or we lack one that we acknowledged. */
+  /** Whether they have had what we have not written, or we lack a fragment that we acknowledged. */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
+    if (ack.renewed() == them.outgoingRenewed && ack.pulse() > them.pulses.sent) {
+      return true;
+    }
     for (Transport.Channel channel : CHANNELS) {
       PeerStreams.Streams streams = them.on(channel);
       Ranges kept = Ranges.read(ack.channels().get(channel.code()));
@@ -424,6 +449,11 @@ final class StreamState {
     streams.ends.remove(0, end);
     streams.delivered = end;
     streams.awaited.removeIf(rest -> rest.number() < end);
+    read(them, channel, message);
+    handPulses(them, channel);
+  }
+
+  private void read(PeerStreams them, Transport.Channel channel, byte @Nullable [] message) {
     Transport.Reader reader = readers.get(channel);
     spent = Math.max(LEAST_WORK, message == null ? 0 : message.length);
     try {
@@ -485,7 +515,7 @@ final class StreamState {
     } else {
       long self = known.number(known.self());
       Packet packet =
-          new Packet(self, known.number(them.island), priority, awaited, 0, seal(them, body));
+          new Packet(self, known.number(them.island), priority, awaited, body instanceof StreamFrame.Pulse, 0, seal(them, body));
       offer.accept(lane, custody.add(lane, packet));
     }
   }

@@ -123,6 +123,7 @@ final class StreamTable {
     replica.store().deletePrefix(key(OUTBOX, them).toBytes());
     restartIncoming(them, false);
     them.channels = freshStreams();
+    them.pulses = new Pulses();
     them.outgoingRenewed = outgoingRenewed;
     them.owesRestart = true;
     them.timeliness = new Timeliness();
@@ -131,6 +132,7 @@ final class StreamTable {
   void restartIncoming(PeerStreams them, boolean renewed) {
     replica.store().deletePrefix(key(INBOX, them).toBytes());
     them.channels.forEach(PeerStreams.Streams::forgetIncoming);
+    them.pulses.forgetIncoming();
     them.incomingRenewed = renewed;
   }
 

@@ -149,6 +149,19 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public void pulse(String to, Channel channel, byte[] message) {
+    if (message.length > MAX_PULSE_BYTES) {
+      throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
+    }
+    mail.pulse(to, channel, message);
+  }
+
+  @Override
+  public void renewEcho(String island) {
+    correspondents.change(island).owesAck = true;
+  }
+
+  @Override
   public long room(String to, Channel channel) {
     Link link = linkTo(to, channel);
     return link == null ? 0 : link.room(to, StreamState.priority(channel));

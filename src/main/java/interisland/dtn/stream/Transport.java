@@ -15,6 +15,7 @@ import java.util.SortedMap;
 public interface Transport {
   int MAX_MESSAGE_BYTES = 1 << 20;
   int MAX_HEAD_BYTES = 512;
+  int MAX_PULSE_BYTES = 1024;
 
   /** A command delivers messages until they come to this. A byte counts as 1. */
   int WORK_A_COMMAND = 32 << 10;
@@ -81,6 +82,21 @@ public interface Transport {
   default void send(SortedMap<String, byte[]> heads, Channel channel, byte[] body, long ageMs) {
     heads.forEach((to, head) -> send(to, channel, new ByteWriter().raw(head).raw(body).toBytes()));
   }
+
+  /**
+   * Queues a <em>pulse</em>: a short message that the next one makes worthless. It may be lost, holds up
+   * nothing, and is not acknowledged. It is read at most once, after the channel's earlier messages
+   * and perhaps after later ones. Only while a command is applied.
+   */
+  default void pulse(String to, Channel channel, byte[] message) {
+    send(to, channel, message);
+  }
+
+  /**
+   * Sends that island our time soon, so that its next {@link #echo} rests on a new round trip. Only
+   * while a command is applied.
+   */
+  default void renewEcho(String island) {}
 
   /**
    * The neighbour through which messages would leave, if there is {@link #room} but for what

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
+import interisland.dtn.stream.Echo;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -80,6 +81,21 @@ final class Inbox {
       }
     }
     lookAhead(feed);
+  }
+
+  /** Takes a {@link Pulse}, unless earlier messages are still to be applied. */
+  void pulse(Feed feed, FeedEnvelope envelope) {
+    Feed.State state = feed.state;
+    if (state.intake != null || state.messagesApplied[SessionStream.QUICK.index] < envelope.after()) {
+      return;
+    }
+    String upstream = requireNonNull(state.upstream);
+    date(feed, envelope);
+    attempt(feed, null, () -> receiver.apply(feed, SessionStream.QUICK, Pulse.read(envelope.body())));
+    // No acknowledgement answers a pulse, so the round trip that dates it would never be bettered.
+    if (Echo.believed(state.beat.time(), state.datedAt, context.replica()) < state.beat.time()) {
+      context.transport().renewEcho(upstream);
+    }
   }
 
   /** For the leader: the lane whose first parked message should be applied now. */

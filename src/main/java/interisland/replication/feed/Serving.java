@@ -280,13 +280,17 @@ final class Serving {
           }
           subscribers.add(subscriber);
         });
+    List<FeedSubscriber> inOrder = new ArrayList<>(subscribers);
+    if (Pulse.canBe(send)) {
+      inOrder.removeIf(each -> Pulse.send(context, feed, each, send, dating(each, send)));
+    }
     byte[] message = send.message();
-    for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
+    for (int start = 0; start < message.length && !inOrder.isEmpty(); start += FeedEnvelope.MAX_BODY_BYTES) {
       int end = Math.min(message.length, start + FeedEnvelope.MAX_BODY_BYTES);
       byte[] body = Arrays.copyOfRange(message, start, end);
       int checksum = Trail.checksum(body);
       SortedMap<String, byte[]> heads = new TreeMap<>();
-      for (FeedSubscriber each : subscribers) {
+      for (FeedSubscriber each : inOrder) {
         FeedEnvelope head =
             new FeedEnvelope(
                 feed.origin,
@@ -295,6 +299,7 @@ final class Serving {
                 end < message.length,
                 extendTrail(each, send, checksum),
                 start == 0 ? dating(each, send) : null,
+                false,
                 new byte[0]);
         heads.put(each.island, head.encode());
         each.state.messagesSent[send.lane().index]++;

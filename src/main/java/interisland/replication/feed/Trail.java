@@ -32,7 +32,7 @@ final class Trail {
     if (told != null && told != state.trail) {
       return false;
     }
-    if (told != null || state.trail != NOT_BEGUN) {
+    if (!envelope.pulse() && (told != null || state.trail != NOT_BEGUN)) {
       state.trail = extend(state.trail, checksum(envelope.body()));
     }
     return true;

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param more whether the message goes on in the lane's next message
  * @param trail the {@link Trail} of the messages before this one, if it is given
  * @param dating given with a heartbeat
+ * @param pulse whether it is a heartbeat that changes nothing else, and may be lost. Neither end
+ *     counts it or adds it to the trail, and {@code after} counts the messages of its own lane
  */
 public record FeedEnvelope(
     String origin,
@@ -21,10 +23,12 @@ public record FeedEnvelope(
     boolean more,
     @Nullable Integer trail,
     @Nullable Dating dating,
+    boolean pulse,
     byte[] body) {
   // The flags of the first byte.
   private static final int WITH_TRAIL = 1;
   private static final int WITH_DATING = 2;
+  private static final int PULSE = 4;
 
   public static final int MAX_BODY_BYTES = Transport.MAX_MESSAGE_BYTES - 1024;
 
@@ -37,12 +41,12 @@ public record FeedEnvelope(
   public record Dating(Echo echo, long ageMs) {}
 
   public FeedEnvelope(String origin, long session, long after, boolean more, byte[] body) {
-    this(origin, session, after, more, null, null, body);
+    this(origin, session, after, more, null, null, false, body);
   }
 
   public byte[] encode() {
     ByteWriter out =
-        new ByteWriter().u8((trail == null ? 0 : WITH_TRAIL) | (dating == null ? 0 : WITH_DATING));
+        new ByteWriter().u8((trail == null ? 0 : WITH_TRAIL) | (dating == null ? 0 : WITH_DATING) | (pulse ? PULSE : 0));
     if (trail != null) {
       out.u32(trail);
     }
@@ -61,6 +65,6 @@ public record FeedEnvelope(
     long session = in.varint();
     long order = in.varint();
     return new FeedEnvelope(
-        origin, session, order >>> 1, (order & 1) == 1, trail, dating, in.raw(in.remaining()));
+        origin, session, order >>> 1, (order & 1) == 1, trail, dating, (flags & PULSE) != 0, in.raw(in.remaining()));
   }
 }

@@ -1,0 +1,162 @@
+package interisland.simulation;
+
+import static interisland.simulation.World.DAY;
+import static interisland.simulation.World.HOUR;
+import static interisland.simulation.World.MINUTE;
+import static interisland.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms;
+import interisland.dns.Name;
+import org.xbill.DNS.Type;
+import interisland.dns.ZonePattern;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.simulation.Blueprint.Hours;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import interisland.ticket.Question;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two islands that follow each other's zones, and have only heartbeats to send. */
+class IdleLinkTest {
+  private static final Name WWW = Name.of("www.earth.");
+  private static final long RATE = 2_000_000;
+
+  /** Slow enough that heartbeats keep their minute. */
+  private static final int SPEED = 10;
+
+  private World world;
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 1300, 5 * SECOND, 4 * MINUTE, 22 * MINUTE})
+  void itCostsUnderAMegabyteADay(long lightMs) {
+    open(lightMs);
+    AtomicLong bytes = new AtomicLong();
+    world.space.tap = (_, datagram) -> bytes.addAndGet(datagram.length);
+    run(2 * HOUR);
+    assertThat(12 * bytes.get()).isLessThan(1_000_000);
+    assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(lightMs + 70 * SECOND);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void aLostHeartbeatHoldsUpNoChangeAndRaisesNoAlarm() {
+    open(22 * MINUTE);
+    world.space.direction("earth", "mars").down = true;
+    run(3 * MINUTE);
+    world.space.direction("earth", "mars").down = false;
+    addWww();
+    run(22 * MINUTE + 10 * SECOND);
+    assertThat(lookUp().status()).isEqualTo(Answer.Status.OK);
+    for (int minute = 0; minute < 90; minute++) {
+      run(MINUTE);
+      assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(24 * MINUTE);
+      assertThat(alarms()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDeadLinkIsFoundWithinTwoRoundTripsAndTheirMargins() {
+    open(4 * MINUTE);
+    world.space.cutOff("mars", true);
+    run(19 * MINUTE);
+    assertThat(machine("earth").gateway().island().transport().silent()).containsExactly("mars");
+  }
+
+  @Test
+  void anOriginThatForgotOnlyHeartbeatsStillFindsThatItWentBack() {
+    open(5 * SECOND);
+    Machine earth = machine("earth");
+    var earlier = earth.disk.snapshot();
+    run(10 * MINUTE);
+    earth.kill();
+    earth.disk = earlier;
+    earth.start();
+    run(5 * MINUTE);
+    assertThat(alarms()).contains("rolled-back");
+  }
+
+  @Test
+  void agesAreRightAgainSoonAfterTheOriginWasDown() {
+    open(5 * SECOND);
+    machine("earth").kill();
+    run(HOUR);
+    machine("earth").start();
+    run(5 * MINUTE);
+    assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(80 * SECOND);
+  }
+
+  @Test
+  void heartbeatsThatWaitedAtARelayBehindAChangeStillCount() {
+    Blueprint blueprint =
+        islands()
+            .relay("orbiter")
+            .link("earth", "orbiter", new Hours(0, HOUR, 2 * HOUR, DAY), RATE, 10, Noise.NONE)
+            .link(
+                "orbiter",
+                "mars",
+                new Hours(70 * MINUTE, 80 * MINUTE, 2 * HOUR, DAY),
+                RATE,
+                10,
+                Noise.NONE);
+    world = new World(blueprint, 1).start();
+    run(4 * HOUR + 5 * MINUTE);
+    addWww();
+    run(70 * MINUTE);
+    assertThat(lookUp().status()).isEqualTo(Answer.Status.OK);
+    assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(17 * MINUTE);
+  }
+
+  private static Blueprint islands() {
+    Blueprint blueprint = new Blueprint().speed(SPEED);
+    for (String name : List.of("earth", "mars")) {
+      String text = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
+      var zone = new OwnZone(ZoneFiles.parse(text.replace("@", name + "."), name), DAY);
+      List<Name> suffixes = List.of(Name.of(name + "."));
+      blueprint.island(
+          new Blueprint.Island(name, 1, suffixes, List.of(zone), List.of(ZonePattern.ALL), true));
+    }
+    return blueprint;
+  }
+
+  private void open(long lightMs) {
+    world = new World(islands().link("earth", "mars", Hours.ALWAYS, RATE, lightMs, Noise.NONE), 1);
+    world.start();
+    run(10 * MINUTE + 8 * lightMs);
+  }
+
+  private void run(long missionMs) {
+    world.run(missionMs / SPEED);
+  }
+
+  private Machine machine(String island) {
+    return world.site(island).machines().getFirst();
+  }
+
+  private void addWww() {
+    var add = List.of(RecordText.parse("www.earth. 300 IN A 10.0.0.1"));
+    var updater = machine("earth").gateway().updater();
+    world.await(updater.apply(List.of(new Transaction(WWW.parent(), List.of(), add))));
+  }
+
+  private Answer lookUp() {
+    Machine mars = machine("mars");
+    var zones = mars.gateway().fence().latest().zones();
+    return Hosts.lookUp(mars, zones, new Question(WWW, Type.A, false));
+  }
+
+  private List<String> alarms() {
+    return world
+        .machines()
+        .flatMap(machine -> machine.alarms().active().stream())
+        .map(Alarms.Alarm::kind)
+        .toList();
+  }
+}
