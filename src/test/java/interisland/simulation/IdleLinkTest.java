@@ -8,21 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
-import org.xbill.DNS.Type;
 import interisland.dns.ZonePattern;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
+import interisland.ticket.Question;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
-import interisland.ticket.Question;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
 
 /** Two islands that follow each other's zones, and have only heartbeats to send. */
 class IdleLinkTest {

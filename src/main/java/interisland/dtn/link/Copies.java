@@ -99,8 +99,7 @@ final class Copies {
     for (Sent entry : sent) {
       if (entry.dueAt <= inContact) {
         entry.left--;
-        entry.dueAt =
-            inContact + Math.max(entry.leastGapMs, (inContact - entry.at) / 2);
+        entry.dueAt = inContact + Math.max(entry.leastGapMs, (inContact - entry.at) / 2);
         return entry.frame;
       }
     }

@@ -110,6 +110,12 @@ public record MulticastPacket(Packet label, List<Addressee> addressees, byte[] s
 
   private Packet packet(long destination, byte[] contents) {
     return new Packet(
-        label.source(), destination, label.priority(), label.awaited(), label.pulse(), label.hops(), contents);
+        label.source(),
+        destination,
+        label.priority(),
+        label.awaited(),
+        label.pulse(),
+        label.hops(),
+        contents);
   }
 }

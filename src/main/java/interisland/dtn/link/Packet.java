@@ -15,7 +15,13 @@ import interisland.base.codec.ByteWriter;
  * @param hops how many custodians have passed it on
  */
 public record Packet(
-    long source, long destination, int priority, boolean awaited, boolean pulse, int hops, byte[] sealed) {
+    long source,
+    long destination,
+    int priority,
+    boolean awaited,
+    boolean pulse,
+    int hops,
+    byte[] sealed) {
   public static final int MAX_BYTES = 1360;
   public static final int LOWEST_PRIORITY = 7;
 
@@ -37,7 +43,8 @@ public record Packet(
   /** That of the directory, whose messages are never awaited. */
   public static final int NOTICE_PRIORITY = 2;
 
-  public Packet(long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
+  public Packet(
+      long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
     this(source, destination, priority, awaited, false, hops, sealed);
   }
 

@@ -21,12 +21,19 @@ final class Pulses {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   public List<StreamFrame.Pulse> waiting = new ArrayList<>();
 
-  /** Returns whether it is later than all before it, and so is kept. */
-  boolean add(StreamFrame.Pulse pulse) {
+  /**
+   * Returns whether it is kept, which it is unless a later pulse or message has overtaken it.
+   *
+   * @param delivered how many of its channel's fragments have been read
+   */
+  boolean add(StreamFrame.Pulse pulse, long delivered) {
     if (pulse.number() <= heard) {
       return false;
     }
     heard = pulse.number();
+    if (pulse.after() < delivered) {
+      return false;
+    }
     waiting.add(pulse);
     if (waiting.size() > MAX_WAITING) {
       waiting.removeFirst();

@@ -62,7 +62,8 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
    *
    * @param pulse the highest number of a pulse that has come
    */
-  record Ack(boolean renewed, List<byte[]> channels, List<Long> settled, long pulse) implements Body {}
+  record Ack(boolean renewed, List<byte[]> channels, List<Long> settled, long pulse)
+      implements Body {}
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
@@ -112,7 +113,8 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
     if (kind == ACK) {
       List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> in.sized()).toList();
       List<Long> settled = StreamState.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
-      return new StreamFrame(epoch, theirEpoch, time, new Ack(renewed, channels, settled, Ranges.number(in)));
+      return new StreamFrame(
+          epoch, theirEpoch, time, new Ack(renewed, channels, settled, Ranges.number(in)));
     }
     if (kind == KEY_FRAME) {
       Chain chain = Chain.read(in, StreamState.MAX_MESSAGE_FRAGMENTS);
@@ -121,7 +123,11 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
     if ((flags & PULSE) != 0) {
       Pulse pulse =
           new Pulse(
-              renewed, channel(flags), Ranges.number(in), Ranges.number(in), in.raw(in.remaining()));
+              renewed,
+              channel(flags),
+              Ranges.number(in),
+              Ranges.number(in),
+              in.raw(in.remaining()));
       return new StreamFrame(epoch, theirEpoch, time, pulse);
     }
     return new StreamFrame(epoch, theirEpoch, time, readPiece(flags, in));

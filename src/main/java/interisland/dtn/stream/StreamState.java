@@ -192,7 +192,11 @@ final class StreamState {
     List<byte[]> channels =
         them.channels.stream().map(each -> each.received.toBytes(ACK_BYTES_PER_CHANNEL)).toList();
     List<Long> settled = them.channels.stream().map(PeerStreams.Streams::settled).toList();
-    post(them, ACK_PRIORITY, false, new StreamFrame.Ack(them.incomingRenewed, channels, settled, them.pulses.heard));
+    post(
+        them,
+        ACK_PRIORITY,
+        false,
+        new StreamFrame.Ack(them.incomingRenewed, channels, settled, them.pulses.heard));
   }
 
   /** Takes a packet for this island, which may hold anything. */
@@ -345,8 +349,9 @@ final class StreamState {
 
   /** One that is out of place is acknowledged, which tells a sender that has gone back in time. */
   private void keep(PeerStreams them, StreamFrame.Pulse pulse) {
-    boolean kept = pulse.renewed() == them.incomingRenewed && them.pulses.add(pulse);
-    them.owesAck |= !kept || pulse.after() < them.on(pulse.channel()).delivered;
+    long delivered = them.on(pulse.channel()).delivered;
+    boolean kept = pulse.renewed() == them.incomingRenewed && them.pulses.add(pulse, delivered);
+    them.owesAck |= !kept;
     handPulses(them, pulse.channel());
   }
 
@@ -515,7 +520,14 @@ final class StreamState {
     } else {
       long self = known.number(known.self());
       Packet packet =
-          new Packet(self, known.number(them.island), priority, awaited, body instanceof StreamFrame.Pulse, 0, seal(them, body));
+          new Packet(
+              self,
+              known.number(them.island),
+              priority,
+              awaited,
+              body instanceof StreamFrame.Pulse,
+              0,
+              seal(them, body));
       offer.accept(lane, custody.add(lane, packet));
     }
   }

@@ -84,9 +84,9 @@ public interface Transport {
   }
 
   /**
-   * Queues a <em>pulse</em>: a short message that the next one makes worthless. It may be lost, holds up
-   * nothing, and is not acknowledged. It is read at most once, after the channel's earlier messages
-   * and perhaps after later ones. Only while a command is applied.
+   * Queues a <em>pulse</em>: a short message that the next one makes worthless. It may be lost,
+   * holds up nothing, and is not acknowledged. It is read once, in its place among the channel's
+   * messages, or not at all. Only while a command is applied.
    */
   default void pulse(String to, Channel channel, byte[] message) {
     send(to, channel, message);

@@ -86,12 +86,14 @@ final class Inbox {
   /** Takes a {@link Pulse}, unless earlier messages are still to be applied. */
   void pulse(Feed feed, FeedEnvelope envelope) {
     Feed.State state = feed.state;
-    if (state.intake != null || state.messagesApplied[SessionStream.QUICK.index] < envelope.after()) {
+    int lane = SessionStream.QUICK.index;
+    if (state.intake != null || state.messagesApplied[lane] < state.messagesReceived[lane]) {
       return;
     }
     String upstream = requireNonNull(state.upstream);
     date(feed, envelope);
-    attempt(feed, null, () -> receiver.apply(feed, SessionStream.QUICK, Pulse.read(envelope.body())));
+    attempt(
+        feed, null, () -> receiver.apply(feed, SessionStream.QUICK, Pulse.read(envelope.body())));
     // No acknowledgement answers a pulse, so the round trip that dates it would never be bettered.
     if (Echo.believed(state.beat.time(), state.datedAt, context.replica()) < state.beat.time()) {
       context.transport().renewEcho(upstream);

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A heartbeat that brings only a later time. No message builds on it, so it goes as a {@link
- * Transport#pulse pulse}. It counts only where it stands among the session's messages exactly as it
- * did at its sender. It runs only while a command is applied.
+ * Transport#pulse pulse}. It runs only while a command is applied.
  */
 final class Pulse {
   /** A longer message has more than a heartbeat, and is not worth decoding. */
@@ -36,17 +35,11 @@ final class Pulse {
     if (state.trail == Trail.NOT_BEGUN) {
       return false;
     }
-    long after = state.messagesSent[SessionStream.QUICK.index];
     FeedEnvelope envelope =
         new FeedEnvelope(
-            feed.origin, state.session, after, false, state.trail, dating, true, send.message());
+            feed.origin, state.session, 0, false, state.trail, dating, true, send.message());
     context.transport().pulse(to.island, SessionStream.QUICK.channel, envelope.encode());
     return true;
-  }
-
-  /** Whether no later message has overtaken it. */
-  static boolean isInPlace(Feed.State state, FeedEnvelope envelope) {
-    return envelope.after() >= state.messagesReceived[SessionStream.QUICK.index];
   }
 
   static FeedMessage read(byte[] body) {

@@ -285,7 +285,9 @@ final class Serving {
       inOrder.removeIf(each -> Pulse.send(context, feed, each, send, dating(each, send)));
     }
     byte[] message = send.message();
-    for (int start = 0; start < message.length && !inOrder.isEmpty(); start += FeedEnvelope.MAX_BODY_BYTES) {
+    for (int start = 0;
+        start < message.length && !inOrder.isEmpty();
+        start += FeedEnvelope.MAX_BODY_BYTES) {
       int end = Math.min(message.length, start + FeedEnvelope.MAX_BODY_BYTES);
       byte[] body = Arrays.copyOfRange(message, start, end);
       int checksum = Trail.checksum(body);

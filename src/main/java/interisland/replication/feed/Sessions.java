@@ -89,9 +89,6 @@ final class Sessions implements Transport.Reader {
     if (feed == null) {
       return;
     }
-    if (envelope.pulse() && !Pulse.isInPlace(feed.state, envelope)) {
-      return;
-    }
     feed.state.heardAt = context.replica().time();
     if (lane == SessionStream.QUICK && !Trail.follow(feed.state, envelope)) {
       feed.endSession(); // the next opening compares the histories

@@ -1,5 +1,6 @@
 package interisland.dtn.stream;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Island {
   static final int HEAD_BYTES = 10;
+
+  /** The size of a {@link Write} that is a pulse. */
+  private static final int PULSE = -1;
+
+  private static final String PULSE_TEXT = "pulse ";
+
   private static final long COMMIT_MS = 3;
   private static final long ELECTION_MS = 700;
 
@@ -88,6 +95,17 @@ final class Island {
   void writeAlike(List<String> to, int number, int size) {
     var _ =
         gateways.getFirst().state.propose(new Write(to, Transport.Channel.DELTA, 0, number, size));
+  }
+
+  /** Writes a pulse that says this, whatever the room. */
+  void pulse(String to, int number) {
+    var pulse = new Write(List.of(to), Transport.Channel.DELTA, 0, number, PULSE);
+    var _ = gateways.getFirst().state.propose(pulse);
+  }
+
+  /** What each pulse said, and how many messages had been read before it. */
+  List<String> pulses() {
+    return gateways.getFirst().pulses;
   }
 
   /** How many messages every live gateway has read from there, since it last restarted. */
@@ -167,6 +185,7 @@ final class Island {
     private final Map<Stream, Integer> written = new HashMap<>();
     private final Map<Stream, Integer> read = new HashMap<>();
     private final Map<String, Integer> restarts = new HashMap<>();
+    private final List<String> pulses = new ArrayList<>();
     private final Set<Stream> writing = new HashSet<>();
 
     Gateway(long epoch) {
@@ -204,6 +223,14 @@ final class Island {
     }
 
     private void read(String from, Transport.Channel channel, byte[] bytes) {
+      String text = new String(bytes, 0, Math.min(bytes.length, HEAD_BYTES), US_ASCII);
+      if (text.startsWith(PULSE_TEXT)) {
+        pulses.add(
+            text.substring(PULSE_TEXT.length())
+                + " after "
+                + read.getOrDefault(new Stream(from, channel), 0));
+        return;
+      }
       int number = read.merge(new Stream(from, channel), 1, Integer::sum) - 1;
       assertThat(Arrays.equals(bytes, message(channel, number, bytes.length)))
           .as("message %d on %s from %s is whole and in its place", number, channel, from)
@@ -231,7 +258,9 @@ final class Island {
     public Object apply(Write write) {
       String first = write.to.getFirst();
       Stream stream = new Stream(first, write.channel);
-      if (written.getOrDefault(stream, 0) == write.number
+      if (write.size == PULSE) {
+        transport.pulse(first, write.channel, (PULSE_TEXT + write.number).getBytes(US_ASCII));
+      } else if (written.getOrDefault(stream, 0) == write.number
           && restarts.getOrDefault(first, 0) == write.restarts) {
         written.put(stream, write.number + 1);
         byte[] message = message(write.channel, write.number, write.size);

@@ -198,7 +198,16 @@ class StoppedZoneTest {
     }
     FeedEnvelope old = FeedEnvelope.decode(message.bytes());
     byte[] bytes =
-        new FeedEnvelope(old.origin(), old.session(), old.after(), old.more(), old.body()).encode();
+        new FeedEnvelope(
+                old.origin(),
+                old.session(),
+                old.after(),
+                old.more(),
+                null,
+                null,
+                old.pulse(),
+                old.body())
+            .encode();
     return new StreamMessage(message.from(), message.to(), message.channel(), bytes);
   }
 

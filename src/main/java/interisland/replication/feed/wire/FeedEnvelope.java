@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param trail the {@link Trail} of the messages before this one, if it is given
  * @param dating given with a heartbeat
  * @param pulse whether it is a heartbeat that changes nothing else, and may be lost. Neither end
- *     counts it or adds it to the trail, and {@code after} counts the messages of its own lane
+ *     counts it or adds it to the trail
  */
 public record FeedEnvelope(
     String origin,
@@ -46,7 +46,11 @@ public record FeedEnvelope(
 
   public byte[] encode() {
     ByteWriter out =
-        new ByteWriter().u8((trail == null ? 0 : WITH_TRAIL) | (dating == null ? 0 : WITH_DATING) | (pulse ? PULSE : 0));
+        new ByteWriter()
+            .u8(
+                (trail == null ? 0 : WITH_TRAIL)
+                    | (dating == null ? 0 : WITH_DATING)
+                    | (pulse ? PULSE : 0));
     if (trail != null) {
       out.u32(trail);
     }
@@ -65,6 +69,13 @@ public record FeedEnvelope(
     long session = in.varint();
     long order = in.varint();
     return new FeedEnvelope(
-        origin, session, order >>> 1, (order & 1) == 1, trail, dating, (flags & PULSE) != 0, in.raw(in.remaining()));
+        origin,
+        session,
+        order >>> 1,
+        (order & 1) == 1,
+        trail,
+        dating,
+        (flags & PULSE) != 0,
+        in.raw(in.remaining()));
   }
 }
