@@ -38,10 +38,26 @@ class IdleLinkTest {
   @ValueSource(longs = {10, 1300, 5 * SECOND, 4 * MINUTE, 22 * MINUTE})
   void itCostsUnderAMegabyteADay(long lightMs) {
     open(lightMs);
-    AtomicLong bytes = new AtomicLong();
-    world.space.tap = (_, datagram) -> bytes.addAndGet(datagram.length);
-    run(2 * HOUR);
-    assertThat(12 * bytes.get()).isLessThan(1_000_000);
+    assertThat(dailyBytes()).isLessThan(1_000_000);
+    assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(lightMs + 70 * SECOND);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void aNameThatIsHeldOnDemandStaysFreshForUnderAMegabyteADay() {
+    long lightMs = 22 * MINUTE;
+    open(lightMs, List.of());
+    addWww();
+    var desk = machine("mars").gateway().desk();
+    world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), WWW, Type.A, false));
+    run(6 * lightMs);
+    assertThat(dailyBytes()).isLessThan(1_000_000);
+
+    world.space.direction("earth", "mars").down = true;
+    run(3 * MINUTE);
+    world.space.direction("earth", "mars").down = false;
+    run(4 * lightMs);
+    assertThat(lookUp().status()).isEqualTo(Answer.Status.OK);
     assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(lightMs + 70 * SECOND);
     assertThat(alarms()).isEmpty();
   }
@@ -96,7 +112,7 @@ class IdleLinkTest {
   @Test
   void heartbeatsThatWaitedAtARelayBehindAChangeStillCount() {
     Blueprint blueprint =
-        islands()
+        islands(List.of(ZonePattern.ALL))
             .relay("orbiter")
             .link("earth", "orbiter", new Hours(0, HOUR, 2 * HOUR, DAY), RATE, 10, Noise.NONE)
             .link(
@@ -114,22 +130,35 @@ class IdleLinkTest {
     assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(17 * MINUTE);
   }
 
-  private static Blueprint islands() {
+  private static Blueprint islands(List<ZonePattern> follow) {
     Blueprint blueprint = new Blueprint().speed(SPEED);
     for (String name : List.of("earth", "mars")) {
       String text = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
       var zone = new OwnZone(ZoneFiles.parse(text.replace("@", name + "."), name), DAY);
       List<Name> suffixes = List.of(Name.of(name + "."));
-      blueprint.island(
-          new Blueprint.Island(name, 1, suffixes, List.of(zone), List.of(ZonePattern.ALL), true));
+      blueprint.island(new Blueprint.Island(name, 1, suffixes, List.of(zone), follow, true));
     }
     return blueprint;
   }
 
   private void open(long lightMs) {
-    world = new World(islands().link("earth", "mars", Hours.ALWAYS, RATE, lightMs, Noise.NONE), 1);
+    open(lightMs, List.of(ZonePattern.ALL));
+  }
+
+  private void open(long lightMs, List<ZonePattern> follow) {
+    world =
+        new World(
+            islands(follow).link("earth", "mars", Hours.ALWAYS, RATE, lightMs, Noise.NONE), 1);
     world.start();
     run(10 * MINUTE + 8 * lightMs);
+  }
+
+  /** Of both directions, from the next two hours. */
+  private long dailyBytes() {
+    AtomicLong bytes = new AtomicLong();
+    world.space.tap = (_, datagram) -> bytes.addAndGet(datagram.length);
+    run(2 * HOUR);
+    return 12 * bytes.get();
   }
 
   private void run(long missionMs) {

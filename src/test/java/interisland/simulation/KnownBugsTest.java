@@ -41,9 +41,24 @@ class KnownBugsTest {
     assertThat(served).as("K76").isTrue();
   }
 
+  /**
+   * The relay sends its backlog round and round, and a cut may end so that the first comes last.
+   */
   @Test
   @KnownBug("K104")
   void theStatusCountsWhatARelayStillHoldsAfterAnUnplannedCut() {
+    int written = 200;
+    long left = 0;
+    for (int longerMs = 0; longerMs < 3000 && left <= written / 2; longerMs += 500) {
+      left = leftAsTheFirstArrives(written, longerMs);
+    }
+    assertThat(left).isGreaterThan(written / 2);
+    assertThat(gateway("mars").island().feeds().status().origins().getFirst().transactionsBehind())
+        .as("K104")
+        .isGreaterThan(left / 2);
+  }
+
+  private long leftAsTheFirstArrives(int written, int longerMs) {
     world =
         new World(
                 new Blueprint()
@@ -57,19 +72,15 @@ class KnownBugsTest {
             .start();
     world.run(10_000);
     world.space.cutOff("mars", true);
-    int written = 200;
     for (int i = 0; i < written; i++) {
       apply(addresses(EARTH, "n" + i + "-", 20));
       world.run(300);
     }
 
+    world.run(longerMs);
     world.space.cutOff("mars", false);
     assertThat(world.scheduler.runUntil(() -> sequenceAtMars() > 0, 300_000)).isTrue();
-    long left = written - sequenceAtMars();
-    assertThat(left).isGreaterThan(written / 2);
-    assertThat(gateway("mars").island().feeds().status().origins().getFirst().transactionsBehind())
-        .as("K104")
-        .isGreaterThan(left / 2);
+    return written - sequenceAtMars();
   }
 
   /** The one peer that runs cannot outvote it. */

@@ -36,13 +36,17 @@ final class Requests {
       String asker, long askerEpoch, String origin, long originEpoch, Name name) {}
 
   private static final byte[] STREAM_FRAME_CONTEXT = {0x70, 2};
-  private static final int SOURCE_FRAME = 0x20;
+
+  /** The kinds of frame that carry a packet as it is. */
+  private static final Set<Integer> PACKET_FRAMES = Set.of(0x20, 0x29, 0x2a);
+
   private static final int BULK = 1;
   private static final int REQUEST = 2;
   private static final int REPLY = 3;
   private static final int LAST_PIECE = 0x08;
   private static final int RENEWED = 0x10;
   private static final int TIMED = 0x20;
+  private static final int PULSE = 0x40;
 
   /**
    * Set once held names may have been dropped. Until then, none that is held is asked for again.
@@ -93,7 +97,7 @@ final class Requests {
 
   private void read(String sender, byte[] datagram) {
     ByteReader frame = new ByteReader(Bundle.decode(datagram).payload());
-    if (frame.u8() != SOURCE_FRAME) {
+    if (!PACKET_FRAMES.contains(frame.u8())) {
       return;
     }
     frame.u32();
@@ -125,7 +129,12 @@ final class Requests {
     int kind = streamFrame.u8();
     int channel = kind & 7;
     Stream stream = new Stream(sender, to, channel, epoch, (kind & RENEWED) == 0 ? 0 : theirEpoch);
-    if (channel == BULK || channel == REQUEST || channel == REPLY) {
+    if ((kind & PULSE) != 0) {
+      referee.require(
+          channel != REQUEST && channel != BULK,
+          Invariant.P7_ONE_REQUEST,
+          () -> stream + " asks in a pulse");
+    } else if (channel == BULK || channel == REQUEST || channel == REPLY) {
       if ((kind & TIMED) != 0) {
         var _ = streamFrame.varint();
       }

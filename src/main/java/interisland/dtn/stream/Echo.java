@@ -32,6 +32,14 @@ public record Echo(long elapsed, long sentAt, long sinceMs) {
     return Math.min(stated, writtenAfter + replica.toleranceMs() / 3);
   }
 
+  /**
+   * Whether the stated time is not {@link #believed}. No acknowledgement answers a pulse, so its
+   * reader then has to {@linkplain Transport#renewEcho begin a new round trip}.
+   */
+  public static boolean isDoubted(long stated, long writtenAfter, StateContext replica) {
+    return believed(stated, writtenAfter, replica) < stated;
+  }
+
   /** Reads a time or a duration, small enough that sums of a few do not overflow. */
   public static long time(ByteReader in) {
     return Ranges.number(in);

@@ -94,8 +94,7 @@ final class Inbox {
     date(feed, envelope);
     attempt(
         feed, null, () -> receiver.apply(feed, SessionStream.QUICK, Pulse.read(envelope.body())));
-    // No acknowledgement answers a pulse, so the round trip that dates it would never be bettered.
-    if (Echo.believed(state.beat.time(), state.datedAt, context.replica()) < state.beat.time()) {
+    if (Echo.isDoubted(state.beat.time(), state.datedAt, context.replica())) {
       context.transport().renewEcho(upstream);
     }
   }

@@ -36,6 +36,7 @@ final class Space {
 
   private static final byte SOURCE_FRAME = 0x20;
   private static final byte LONE_FRAME = 0x29;
+  private static final byte ONCE_FRAME = 0x2a;
 
   /** One direction, and what was offered to it. */
   static final class Direction {
@@ -201,6 +202,7 @@ final class Space {
       }
       byte kind = Bundle.decode(datagram).payload()[0];
       if (kind == SOURCE_FRAME
+          || kind == ONCE_FRAME
           || (kind == LONE_FRAME && direction.lone.add(ByteBuffer.wrap(datagram)))) {
         direction.packets++;
       }

@@ -118,7 +118,7 @@ final class Recovery {
       origin.dropLateReplies();
       applied.late = reply.late();
     }
-    applied.previous = Reply.hash(message);
+    applied.previous = reply.extras().pulse() ? reply.extras().previous() : Reply.hash(message);
     applied.save();
   }
 

@@ -193,6 +193,9 @@ final class ReplyReader {
   private void take(Origin origin, Reply reply) {
     long writtenAfter = transport.writtenAfter(origin.island, reply.extras().echo());
     long confirmedAt = believed(origin, Echo.believed(reply.time(), writtenAfter, replica));
+    if (reply.extras().pulse() && Echo.isDoubted(reply.time(), writtenAfter, replica)) {
+      transport.renewEcho(origin.island);
+    }
     long aheadMs = Math.max(0, reply.time() - confirmedAt);
     noteAhead(origin, aheadMs);
     reply.extras().findings().forEach(finding -> recovery.take(origin, finding));

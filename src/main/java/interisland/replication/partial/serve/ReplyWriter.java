@@ -552,9 +552,16 @@ public final class ReplyWriter {
     RequestCounts written = to.written;
     // A heartbeat asks again, in case the awaited reply was discarded.
     boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
+    boolean pulse =
+        !wantsReceipt
+            && written.replies > 0
+            && reply.sections().isEmpty()
+            && reply.homeless().isEmpty()
+            && findings.isEmpty();
     Reply.Extras more =
-        new Reply.Extras(written.previous, wantsReceipt, findings, transport.echo(to.island));
-    long next = written.replies + 1;
+        new Reply.Extras(
+            written.previous, wantsReceipt, pulse, findings, transport.echo(to.island));
+    long next = written.replies + (pulse ? 0 : 1);
     byte[] message =
         new Reply(
                 reply.epoch(),
@@ -566,6 +573,10 @@ public final class ReplyWriter {
                 written.late,
                 more)
             .toBytes();
+    if (pulse) {
+      transport.pulse(to.island, Transport.Channel.REPLY, message);
+      return;
+    }
     if (message.length <= Transport.MAX_MESSAGE_BYTES) {
       transport.send(to.island, Transport.Channel.REPLY, message);
       if (wantsReceipt && written.awaited == 0) {

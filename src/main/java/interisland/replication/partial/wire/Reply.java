@@ -32,21 +32,26 @@ public record Reply(
     Extras extras) {
   private static final int WANTS_RECEIPT = 1;
   private static final int HAS_FINDINGS = 2;
+  private static final int PULSE = 4;
 
   /**
    * What ties a reply to the one before it, and to the asker's questions.
    *
    * @param previous the {@link #hash} of the reply before it, or 0. It differs from that of the
    *     last one received if the origin has forgotten what it wrote
+   * @param pulse whether it is only a heartbeat, and may be lost. It has the number of the reply
+   *     before it, and the next names that one too
    * @param findings they take effect before the sections
    */
-  public record Extras(long previous, boolean wantsReceipt, List<Finding> findings, Echo echo) {
+  public record Extras(
+      long previous, boolean wantsReceipt, boolean pulse, List<Finding> findings, Echo echo) {
     static Extras read(ByteReader in) {
       long previous = Integer.toUnsignedLong(in.u32());
       int flags = in.u8();
       return new Extras(
           previous,
           (flags & WANTS_RECEIPT) != 0,
+          (flags & PULSE) != 0,
           (flags & HAS_FINDINGS) == 0
               ? List.of()
               : ReplySection.readList(in, () -> Finding.read(in)),
@@ -55,7 +60,10 @@ public record Reply(
 
     void write(ByteWriter out) {
       out.u32((int) previous)
-          .u8((wantsReceipt ? WANTS_RECEIPT : 0) | (findings.isEmpty() ? 0 : HAS_FINDINGS));
+          .u8(
+              (wantsReceipt ? WANTS_RECEIPT : 0)
+                  | (pulse ? PULSE : 0)
+                  | (findings.isEmpty() ? 0 : HAS_FINDINGS));
       if (!findings.isEmpty()) {
         out.varint(findings.size());
         findings.forEach(finding -> finding.write(out));
@@ -68,7 +76,14 @@ public record Reply(
   public Reply(
       long epoch, long time, boolean current, List<ReplySection> sections, List<Name> homeless) {
     this(
-        epoch, time, current, sections, homeless, 0, 0, new Extras(0, false, List.of(), Echo.NONE));
+        epoch,
+        time,
+        current,
+        sections,
+        homeless,
+        0,
+        0,
+        new Extras(0, false, false, List.of(), Echo.NONE));
   }
 
   public static Reply read(byte[] message) {
