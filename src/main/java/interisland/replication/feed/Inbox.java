@@ -83,7 +83,7 @@ final class Inbox {
     lookAhead(feed);
   }
 
-  /** Takes a {@link Pulse}, unless earlier messages are still to be applied. */
+  /** Takes a {@link BareHeartbeat}, unless earlier messages are still to be applied. */
   void pulse(Feed feed, FeedEnvelope envelope) {
     Feed.State state = feed.state;
     int lane = SessionStream.QUICK.index;
@@ -93,7 +93,9 @@ final class Inbox {
     String upstream = requireNonNull(state.upstream);
     date(feed, envelope);
     attempt(
-        feed, null, () -> receiver.apply(feed, SessionStream.QUICK, Pulse.read(envelope.body())));
+        feed,
+        null,
+        () -> receiver.apply(feed, SessionStream.QUICK, BareHeartbeat.read(envelope.body())));
     if (Echo.isDoubted(state.beat.time(), state.datedAt, context.replica())) {
       context.transport().renewEcho(upstream);
     }

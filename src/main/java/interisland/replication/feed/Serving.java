@@ -281,8 +281,8 @@ final class Serving {
           subscribers.add(subscriber);
         });
     List<FeedSubscriber> inOrder = new ArrayList<>(subscribers);
-    if (Pulse.canBe(send)) {
-      inOrder.removeIf(each -> Pulse.send(context, feed, each, send, dating(each, send)));
+    if (BareHeartbeat.canBe(send)) {
+      inOrder.removeIf(each -> BareHeartbeat.send(context, feed, each, send, dating(each, send)));
     }
     byte[] message = send.message();
     for (int start = 0;

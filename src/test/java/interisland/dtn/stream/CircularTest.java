@@ -22,6 +22,7 @@ import interisland.dtn.stream.Space.Hours;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.trust.Keyring;
 import interisland.node.config.Scenario.Noise;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,10 +84,12 @@ class CircularTest {
     /** The multicast packets that left the hub while the space was recording. */
     List<MulticastPacket> recorded() {
       List<MulticastPacket> multicastPackets = new ArrayList<>();
-      for (byte[] datagram : space.recorded) {
-        Bundle bundle = Bundle.decode(datagram);
+      // A copy is the same bundle again.
+      for (ByteBuffer datagram :
+          space.recorded.stream().map(ByteBuffer::wrap).distinct().toList()) {
+        Bundle bundle = Bundle.decode(datagram.array());
         ByteReader frame = new ByteReader(bundle.payload());
-        if (bundle.source().node() == 1 && frame.u8() == 0x20) {
+        if (bundle.source().node() == 1 && List.of(0x20, 0x29).contains(frame.u8())) {
           frame.u32();
           frame.varint();
           frame.varint();
