@@ -99,6 +99,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [transport-in-the-log](transport-in-the-log.md) | how much of the transport the log holds |
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
+| [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
+| [pulses](pulses.md) | heartbeats outside the ordered stream |
 | [shared-letters](shared-letters.md) | one message for several islands |
 | [routing](routing.md) | routing over the contact plan |
 | [failed-links](failed-links.md) | routing round a failed link |
@@ -282,7 +284,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `slow_reader_loses_transfer` | fixed | [notes](bugs/slow_reader_loses_transfer.md) |
 | `primary_without_udp_is_copied_once` | fixed | [notes](bugs/primary_without_udp_is_copied_once.md) |
 | `refused_soa_query_stops_following` | fixed | [notes](bugs/refused_soa_query_stops_following.md) |
-| `quiet_link_cost` | open; a fix was undone | [notes](bugs/quiet_link_cost.md) |
+| `quiet_link_cost` | fixed | [notes](bugs/quiet_link_cost.md) |
 | `many_confirmations_are_asked_twice` | fixed | [notes](bugs/many_confirmations_are_asked_twice.md) |
 | `update_waits_at_follower_cut_from_leader` | fixed | [notes](bugs/update_waits_at_follower_cut_from_leader.md) |
 | `update_waits_through_one_way_cut` | fixed | [notes](bugs/update_waits_through_one_way_cut.md) |
@@ -504,7 +506,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `moved_alias_misses_once_zone_is_partial` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |
 | `removed_zones_fill_heirs_patterns` | fixed | [notes](bugs/removed_zones_fill_heirs_patterns.md) |
-| `first_burst_costs_round_trip` | fixed | [notes](bugs/first_burst_costs_round_trip.md) |
+| `first_burst_costs_round_trip` | fixed for fades; given up for bursts by count | [notes](bugs/first_burst_costs_round_trip.md) |
 | `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `hide_known_only_to_a_stopped_gateway` | fixed by [resume](resume.md) | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
@@ -721,7 +723,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
-| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | open: `quiet_link_cost` |  |
+| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |
 | K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | fixed | [notes](bugs/k96-apex-with-two-backlogs.md) |
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |

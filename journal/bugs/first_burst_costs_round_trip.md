@@ -14,3 +14,5 @@ On real processes, through a proxy that dropped 50 datagrams, a miss took 25.5 s
 **Cost.** `quiet_link_cost` is open again in full. [Its notes](quiet_link_cost.md) show why no sender can pass both.
 
 **An independent check of the fix reports:** "Only read. Its argument holds for the miss if bursts of 50 datagrams are ordinary loss, but for the idle link it rests on heartbeats being repaired like updates, which is a choice."
+
+**Later.** [A lone message became one bundle](../lone-messages.md). It outlives a fade of any length, and no longer a burst that is counted in datagrams.

@@ -1,6 +1,8 @@
 # One miss sends hundreds of bundles
 
-**Open.** Script: `quiet_link_cost` (K95, K135). Found by the independent check of an earlier version.
+**Fixed** by [copies](../lone-messages.md) and [pulses](../pulses.md), once loss on a quiet link was taken to last a time and not a count. The notes below are from before that.
+
+Script: `quiet_link_cost` (K95, K135). Found by the independent check of an earlier version.
 
 **How it shows.** On a link of 5 s each way that loses nothing, one miss sends 285 bundles out and 508 back. Idle, the link carries 16 MB a day.
 The request itself is one of those bundles. The others repair it, report it and acknowledge it.

@@ -82,7 +82,8 @@ final class Copies {
    */
   void add(Frame.Lone frame, Window window, long firstAgeMs, boolean reportable) {
     Packet packet = Packet.read(frame.source().packet());
-    long bytes = frame.source().packet().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
+    long bytes =
+        (long) frame.source().packet().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
     long gapMs = Math.max(firstAgeMs, window.sendingMs((packet.awaited() ? 2 : SHARE) * bytes));
     Sent entry = new Sent(frame, inContact, gapMs, reportable);
     entry.left =

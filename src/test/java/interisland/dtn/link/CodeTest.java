@@ -92,12 +92,14 @@ class CodeTest {
     for (int i = 0; i < 200; i++) {
       byte[] bytes = new byte[random.nextInt(1, 24)];
       random.nextBytes(bytes);
-      bytes[0] = (byte) (Frame.HEAD + random.nextInt(9));
+      bytes[0] = (byte) (Frame.HEAD + random.nextInt(11));
       try {
         Frame frame = Frame.read(bytes);
         assertThat(Frame.read(frame.toBytes()).toBytes()).isEqualTo(frame.toBytes());
         switch (frame) {
           case Frame.Source source -> inbound.source(source, 0);
+          case Frame.Lone lone -> inbound.lone(lone.source(), 0);
+          case Frame.Once once -> inbound.once(once.source(), 0);
           case Frame.Repair repair -> inbound.repair(repair, 0);
           case Frame.Spare spare -> inbound.spare(spare, 0, 0);
           case Frame.Report report -> Ranges.read(report.kept());
