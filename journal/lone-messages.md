@@ -35,6 +35,8 @@ Growth by half keeps the promise of spare repair, that a cut costs at most 1.5 t
 a short loss is there within 2 s, so there is one more copy at 1 s. Starting at 0.3 s gives nearly the old delay, for three more datagrams each way. It lost because a miss on real processes then
 had only two to spare under its limit of 32. That was before [heartbeats became pulses](pulses.md), so it is worth another look.
 
+On real processes at 5 s each way, a miss adds 23 datagrams out and 30 back with copies alone, and 15 and 16 with pulses too.
+
 ## The wrong guess: one report is enough
 
 A report is one datagram too. If it is lost, the sender learns nothing until its wait is over, and then sends a second bundle and takes the neighbour for silent.

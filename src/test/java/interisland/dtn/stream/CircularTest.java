@@ -25,7 +25,9 @@ import interisland.node.config.Scenario.Noise;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,10 +86,12 @@ class CircularTest {
     /** The multicast packets that left the hub while the space was recording. */
     List<MulticastPacket> recorded() {
       List<MulticastPacket> multicastPackets = new ArrayList<>();
-      // A copy is the same bundle again.
-      for (ByteBuffer datagram :
-          space.recorded.stream().map(ByteBuffer::wrap).distinct().toList()) {
-        Bundle bundle = Bundle.decode(datagram.array());
+      Set<ByteBuffer> seen = new HashSet<>();
+      for (byte[] datagram : space.recorded) {
+        if (!seen.add(ByteBuffer.wrap(datagram))) {
+          continue; // a copy is the same bundle again
+        }
+        Bundle bundle = Bundle.decode(datagram);
         ByteReader frame = new ByteReader(bundle.payload());
         if (bundle.source().node() == 1 && List.of(0x20, 0x29).contains(frame.u8())) {
           frame.u32();
