@@ -76,3 +76,8 @@ Every neighbour on this version of the links reads it, so that wait is gone. `be
 | a failover | 129, 311 | 127, 309 |
 
 All 27 runs met the target of 1.5 times the earliest, before and after.
+
+## A side effect
+
+`LossyLinkTest` wants the alarm `link-lossy` gone 120 s after the loss has fallen to 15%, and failed once the draws had shifted. That limit had held by luck: over 16 seeds the alarm took 100 to 130 s before these changes, and 90 to 140 s after.
+It now clears once 48 more packets have arrived than were lost, not 64, which takes 70 to 110 s.

@@ -8,7 +8,7 @@ final class LossRecord {
   /** Several heartbeats, which may be all that a link carries. */
   private static final long CALM_MS = 300_000;
 
-  private static final int CALM_LEAD = 64;
+  private static final int CALM_LEAD = 48;
 
   /** By how many the packets that arrived have lately outnumbered those that were lost. */
   private long lead;
