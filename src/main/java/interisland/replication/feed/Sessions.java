@@ -92,6 +92,8 @@ final class Sessions implements Transport.Reader {
     feed.state.heardAt = context.replica().time();
     if (lane == SessionStream.QUICK && !Trail.follow(feed.state, envelope)) {
       feed.endSession(); // the next opening compares the histories
+    } else if (envelope.pulse()) {
+      inbox.pulse(feed, envelope);
     } else {
       inbox.receive(feed, lane, envelope, message);
     }
