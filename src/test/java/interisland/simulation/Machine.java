@@ -144,7 +144,11 @@ public final class Machine {
 
   void stallState() {
     paused = true;
-    life().threads().get(STATE_THREAD).pause();
+    stateThread().pause();
+  }
+
+  Scheduler.Host stateThread() {
+    return life().threads().get(STATE_THREAD);
   }
 
   void stallLink() {

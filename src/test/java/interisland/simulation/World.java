@@ -107,6 +107,13 @@ public final class World {
     return this;
   }
 
+  /** An island that joins later. It is for the caller to found and start it. */
+  Site add(Blueprint.Island island) {
+    Site site = new Site(this, island);
+    sites.put(island.name(), site);
+    return site;
+  }
+
   public Site site(String name) {
     return requireNonNull(sites.get(name), name);
   }

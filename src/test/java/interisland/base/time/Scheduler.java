@@ -1,5 +1,7 @@
 package interisland.base.time;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +10,8 @@ import java.util.function.BooleanSupplier;
 
 /** Runs every loop of a test on the calling thread, in virtual time. */
 public final class Scheduler {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private record Task(long at, long order, Host owner, Runnable work) {}
 
   private final PriorityQueue<Task> tasks =
@@ -20,6 +24,9 @@ public final class Scheduler {
     private final List<Runnable> held = new ArrayList<>();
     private boolean paused;
     private boolean dead;
+    private boolean metered;
+    private long cpuNanos;
+    private long longestNanos;
 
     @Override
     public long nanos() {
@@ -39,6 +46,31 @@ public final class Scheduler {
     public void scheduleNanos(long delay, Runnable task) {
       if (!dead) {
         tasks.add(new Task(nanos + delay, order++, this, task));
+      }
+    }
+
+    /** Counts the real CPU time of its tasks from now on. */
+    public void meter() {
+      metered = true;
+      cpuNanos = 0;
+      longestNanos = 0;
+    }
+
+    public long cpuNanos() {
+      return cpuNanos;
+    }
+
+    public long longestNanos() {
+      return longestNanos;
+    }
+
+    private void run(Runnable work) {
+      long start = metered ? THREADS.getCurrentThreadCpuTime() : -1;
+      work.run();
+      if (start >= 0) {
+        long took = THREADS.getCurrentThreadCpuTime() - start;
+        cpuNanos += took;
+        longestNanos = Math.max(longestNanos, took);
       }
     }
 
@@ -86,7 +118,7 @@ public final class Scheduler {
       if (task.owner().paused) {
         task.owner().held.add(task.work());
       } else if (!task.owner().dead) {
-        task.work().run();
+        task.owner().run(task.work());
       }
     }
     return true;
