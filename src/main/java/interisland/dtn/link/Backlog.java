@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.MissionClock;
 import interisland.federation.plan.Leg;
+import interisland.federation.plan.Plan;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
@@ -17,10 +18,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packets that wait to leave, and the custodian that each lane goes to. A lane is routed while
@@ -47,6 +51,9 @@ final class Backlog {
   /** A source looks at its timers at least this often. */
   private static final long LATELY_REAL_MS = 2000;
 
+  /** Stands for the custodian of the lanes that have no way. */
+  private static final String NOWHERE = "";
+
   private record Way(String custodian, Window window) {}
 
   private record Choice(Optional<Route> route, Optional<Way> way, long madeAt, long until) {}
@@ -63,9 +70,22 @@ final class Backlog {
   /** By destination and previous custodian, as the choices are, once bulk has waited there. */
   private final Map<List<String>, Overflow> overflows = new HashMap<>();
 
-  private final Set<String> silent = new TreeSet<>();
+  private final Set<String> silent = new HashSet<>();
+
+  /** Those of the silent that are not leaves. Only they can be in the way to another party. */
+  private final Set<String> obstructing = new TreeSet<>();
+
+  /** Those of the silent whose hop is short, and so sends nothing until they answer. */
+  private final Set<String> holding = new HashSet<>();
+
+  /** The lanes whose custodian is to be found afresh. */
+  private final Set<CustodyQueue> unassigned = new TreeSet<>();
+
+  private final Map<CustodyQueue, String> custodians = new HashMap<>();
+  private final Map<String, SortedSet<CustodyQueue>> assigned = new HashMap<>();
   private final Outages outages;
   private Set<Leg> failed = Set.of();
+  private @Nullable List<String> silentInOrder;
   private Topology topology;
 
   Backlog(Topology topology, MissionClock clock, Outages outages) {
@@ -76,7 +96,24 @@ final class Backlog {
 
   synchronized void use(Topology next) {
     topology = next;
+    findObstructing();
+  }
+
+  private void findObstructing() {
+    obstructing.clear();
+    silent.stream().filter(each -> !isOwnLeaf(each)).forEach(obstructing::add);
+    outages.setSilent(obstructing.stream().map(this::firstLegTo).collect(Collectors.toSet()));
+    forgetRoutes();
+  }
+
+  private boolean isOwnLeaf(String neighbour) {
+    Plan plan = topology.routes().plan();
+    return plan.isLeaf(neighbour) && plan.isSpur(topology.self(), neighbour);
+  }
+
+  private void forgetRoutes() {
     choices.clear();
+    unassigned.addAll(waiting.keySet());
   }
 
   synchronized void clear() {
@@ -85,8 +122,11 @@ final class Backlog {
     booked.clear();
     overflows.clear();
     silent.clear();
-    outages.setSilent(List.of());
-    choices.clear();
+    holding.clear();
+    unassigned.clear();
+    custodians.clear();
+    assigned.clear();
+    findObstructing();
   }
 
   synchronized void offer(CustodyQueue lane, long from, long to) {
@@ -98,6 +138,7 @@ final class Backlog {
       Waiting packets = waiting.computeIfAbsent(lane, _ -> new Waiting());
       packets.indexes.add(from, to);
       packets.ageMs = Math.min(packets.ageMs, ageMs);
+      unassigned.add(lane);
     }
   }
 
@@ -118,6 +159,7 @@ final class Backlog {
     first.ifPresent(index -> indexes.remove(index, index + 1));
     if (indexes.isEmpty()) {
       waiting.remove(lane);
+      unassign(lane);
     }
     return first;
   }
@@ -179,9 +221,20 @@ final class Backlog {
   }
 
   synchronized void setSilent(String neighbour, boolean isSilent) {
-    if (isSilent ? silent.add(neighbour) : silent.remove(neighbour)) {
-      outages.setSilent(silent.stream().map(this::firstLegTo).toList());
-      choices.clear();
+    if (!(isSilent ? silent.add(neighbour) : silent.remove(neighbour))) {
+      return;
+    }
+    silentInOrder = null;
+    if (!isOwnLeaf(neighbour)) {
+      findObstructing();
+    }
+  }
+
+  synchronized void setHolding(String neighbour, boolean holds) {
+    if (holds) {
+      holding.add(neighbour);
+    } else {
+      holding.remove(neighbour);
     }
   }
 
@@ -194,25 +247,73 @@ final class Backlog {
   }
 
   synchronized List<String> silent() {
-    return List.copyOf(silent);
+    if (silentInOrder == null) {
+      silentInOrder = silent.stream().sorted().toList();
+    }
+    return silentInOrder;
   }
 
-  /** The lanes that wait for each custodian, by priority. */
-  synchronized Map<String, List<CustodyQueue>> assign(long now) {
+  synchronized int silentCount() {
+    return silent.size();
+  }
+
+  /** Routes the lanes that have new packets or may have a new way, and gives their custodians. */
+  synchronized Set<String> assign(long now) {
     if (!failed.equals(outages.failed())) {
-      failed = outages.failed();
-      choices.clear();
+      forgetRoutes();
     }
-    Map<String, List<CustodyQueue>> lanes = new TreeMap<>();
-    for (CustodyQueue lane : List.copyOf(waiting.keySet())) {
-      (lane.shared() ? sharedWay(lane, now) : wayBack(lane, now).or(() -> way(lane, now)))
-          .ifPresent(way -> lanes.computeIfAbsent(way.custodian, _ -> new ArrayList<>()).add(lane));
+    failed = outages.failed();
+    Set<String> concerned = new TreeSet<>();
+    for (CustodyQueue lane : unassigned) {
+      if (waiting.containsKey(lane)) {
+        concerned.add(assign(lane, now));
+      }
+    }
+    unassigned.clear();
+    concerned.remove(NOWHERE);
+    return concerned;
+  }
+
+  private String assign(CustodyQueue lane, long now) {
+    String custodian =
+        (lane.shared() ? sharedWay(lane, now) : wayBack(lane, now).or(() -> way(lane, now)))
+            .map(Way::custodian)
+            .orElse(NOWHERE);
+    if (!custodian.equals(custodians.get(lane)) && waiting.containsKey(lane)) {
+      unassign(lane);
+      custodians.put(lane, custodian);
+      assigned.computeIfAbsent(custodian, _ -> new TreeSet<>()).add(lane);
+    }
+    return custodian;
+  }
+
+  private void unassign(CustodyQueue lane) {
+    String custodian = custodians.remove(lane);
+    if (custodian != null) {
+      requireNonNull(assigned.get(custodian)).remove(lane);
+    }
+  }
+
+  /**
+   * The lanes that wait for a custodian, by priority. Those with another way now are left to {@link
+   * #assign}.
+   */
+  synchronized List<CustodyQueue> lanesOf(String custodian, long now) {
+    List<CustodyQueue> lanes = new ArrayList<>();
+    for (CustodyQueue lane :
+        List.copyOf(assigned.getOrDefault(custodian, Collections.emptySortedSet()))) {
+      (assign(lane, now).equals(custodian) ? lanes : unassigned).add(lane);
     }
     return lanes;
   }
 
-  synchronized boolean isEmpty() {
-    return waiting.isEmpty();
+  /** Has the next {@link #assign} try the lanes again that have no way. */
+  synchronized void retryUnrouted() {
+    unassigned.addAll(assigned.getOrDefault(NOWHERE, Collections.emptySortedSet()));
+  }
+
+  synchronized boolean hasUnassigned() {
+    return !unassigned.isEmpty();
   }
 
   /** Takes up to so many of the multicast packets that are to be sorted again. */
@@ -276,6 +377,7 @@ final class Backlog {
         && (way.window.equals(booked.put(lane, way.window)) || way.window.isOpen(now))) {
       return Optional.of(way);
     }
+    unassign(lane);
     Ranges lost = astray.computeIfAbsent(lane, _ -> new Ranges());
     requireNonNull(waiting.remove(lane))
         .indexes
@@ -305,7 +407,7 @@ final class Backlog {
       multicastPackets += count(lane) + astray.getOrDefault(lane, new Ranges()).size();
     }
     return Math.max(
-        0, ownRoom(destination, priority, way.window, now) - multicastPackets * Packet.MAX_BYTES);
+        0, ownRoom(destination, priority, way, now) - multicastPackets * Packet.MAX_BYTES);
   }
 
   /**
@@ -314,13 +416,16 @@ final class Backlog {
   synchronized Optional<String> openWay(String destination, int priority) {
     long now = clock.now();
     return way(new CustodyQueue(priority, destination, topology.self()), now)
-        .filter(way -> ownRoom(destination, priority, way.window, now) > 0)
+        .filter(way -> ownRoom(destination, priority, way, now) > 0)
         .map(Way::custodian);
   }
 
-  private long ownRoom(String destination, int priority, Window window, long now) {
+  /** Bulk that could only wait is better written later, from what is current then. */
+  private long ownRoom(String destination, int priority, Way way, long now) {
+    Window window = way.window;
     long ahead = Math.max(AHEAD_MS, clock.during(AHEAD_REAL_MS));
-    if (window.startMs() > now + ahead) {
+    if (window.startMs() > now + ahead
+        || (priority >= Packet.BULK_PRIORITY && holding.contains(way.custodian))) {
       return 0;
     }
     long soon = window.bytesBetween(now, Math.max(now, window.startMs()) + ahead);
@@ -432,9 +537,9 @@ final class Backlog {
           .or(() -> route(destination, topology.self(), now));
     }
     Set<String> back = previous.equals(topology.self()) ? Set.of() : Set.of(previous);
-    Set<String> both = new HashSet<>(silent);
+    Set<String> both = new HashSet<>(obstructing);
     both.addAll(back);
-    return Stream.of(both, silent, back, Set.<String>of())
+    return Stream.of(both, obstructing, back, Set.<String>of())
         .distinct()
         .flatMap(
             avoid -> topology.routes().route(topology.self(), destination, now, 0, avoid).stream())

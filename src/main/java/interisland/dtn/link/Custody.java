@@ -61,7 +61,7 @@ public final class Custody {
   private final Map<CustodyQueue, Shelf> shelves = new TreeMap<>();
   private final Set<CustodyQueue> changed = new TreeSet<>();
   private final Map<CustodyQueue, Duplicates> duplicates = new TreeMap<>();
-  private List<String> silent = List.of();
+  private Set<String> silent = Set.of();
   private long packets;
 
   public Custody(Store store, long limit) {
@@ -80,7 +80,7 @@ public final class Custody {
     duplicates.clear();
     packets = 0;
     byte[] names = store.get(SILENT);
-    silent = names == null ? List.of() : List.of(Cbor.decode(names, String[].class));
+    silent = names == null ? Set.of() : Set.of(Cbor.decode(names, String[].class));
     for (Shelf shelf : all(SHELVES, Shelf.class)) {
       shelves.put(shelf.lane(), shelf);
       packets += shelf.held().size();
@@ -150,7 +150,7 @@ public final class Custody {
 
   /** The neighbours that the sender last reported silent. */
   public Set<String> silent() {
-    return Set.copyOf(silent);
+    return silent;
   }
 
   /** Sorts multicast packets by the plan at this time, round the silent. */
@@ -164,8 +164,8 @@ public final class Custody {
     release(progress.released());
     progress.ended().forEach(flight -> store.delete(key(flight)));
     if (progress.silent() != null) {
-      silent = progress.silent();
-      store.put(SILENT, Cbor.encode(silent));
+      silent = Set.copyOf(progress.silent());
+      store.put(SILENT, Cbor.encode(progress.silent()));
     }
   }
 
@@ -202,7 +202,7 @@ public final class Custody {
   public Snapshot snapshot() {
     SortedMap<CustodyQueue, Ranges> held = new TreeMap<>();
     shelves.forEach((lane, shelf) -> held.put(lane, Ranges.read(shelf.held().toBytes())));
-    return new Snapshot(held, all(FLIGHTS, Flight.class), silent);
+    return new Snapshot(held, all(FLIGHTS, Flight.class), silent.stream().sorted().toList());
   }
 
   /** The index that the lane's next packet will get. */

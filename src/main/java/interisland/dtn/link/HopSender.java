@@ -50,6 +50,8 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Probes take at most one part in so many of the link. */
   private static final int PROBE_SHARE = 500;
 
+  private static final long MAX_SHORT_PROBE_PAUSE_MS = 15_000;
+
   /**
    * A notice is repeated to a silent neighbour this seldom, and in one part in so many of the link.
    */
@@ -158,6 +160,7 @@ final class HopSender implements OutboundSession.Outcomes {
     sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
       setSilent(true);
+      backlog.setHolding(neighbour, timing.window(now).isPresent() && timing.isShort());
     }
     schedule.forgetBefore(spared());
     behind =
@@ -501,15 +504,22 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   private static long probePause(Window window, Timing timing) {
+    long forShare = window.sendingMs(PROBE_SHARE * PROBE_BYTES);
     return Math.max(
         Math.max(timing.clock().during(PROBE_REAL_MS), timing.roundTrip() / 16),
-        window.sendingMs(PROBE_SHARE * PROBE_BYTES));
+        timing.isShort() ? Math.min(MAX_SHORT_PROBE_PAUSE_MS, forShare) : forShare);
+  }
+
+  /** If the neighbour is silent, the next probe leaves at once. */
+  void probeNow() {
+    probedAt = 0;
   }
 
   private void setSilent(boolean now) {
     silent = now;
     if (!silent) {
       repeats.clear();
+      backlog.setHolding(neighbour, false);
     }
     schedule.setSilent(now);
     backlog.setSilent(neighbour, now);

@@ -63,6 +63,11 @@ public final class Link {
   private static final long POLL_MS = 100;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
 
+  /** A silent neighbour with nothing due rests this long for each one that is silent. */
+  private static final long REST_A_SILENT_MS = 5;
+
+  private static final long MAX_SILENT_REST_MS = 15_000;
+
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
@@ -82,7 +87,7 @@ public final class Link {
   private final Backlog backlog;
   private final BundleFraming envelopes;
   private final Map<String, Neighbour> neighbours = new TreeMap<>();
-  private final Map<String, Neighbour> active = new TreeMap<>();
+  private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -117,7 +122,7 @@ public final class Link {
                 neighbour.timing = new Timing(next, neighbour.name, node.clock());
                 neighbour.sender.planChanged();
               }
-              tickIn(0);
+              activateAll();
             });
   }
 
@@ -141,9 +146,8 @@ public final class Link {
                   .forEach(
                       (lane, held) ->
                           held.runs().forEach(run -> backlog.offer(lane, run.from(), run.to())));
-              active.putAll(neighbours);
               leadsQueued.decrementAndGet();
-              tickIn(0);
+              activateAll();
             });
   }
 
@@ -279,9 +283,19 @@ public final class Link {
     return topology.routes().plan().isOneWay(leg, node.clock().now());
   }
 
+  /** Has the neighbour visited within so much real time. */
   private void activate(Neighbour neighbour, long withinMs) {
-    active.put(neighbour.name, neighbour);
+    agenda.visitBy(neighbour.name, realMs() + withinMs);
     tickIn(withinMs);
+  }
+
+  private void activateAll() {
+    neighbours.values().stream().filter(Neighbour::hasWork).forEach(each -> activate(each, 0));
+    tickIn(0);
+  }
+
+  private long realMs() {
+    return node.loop().nanos() / 1_000_000;
   }
 
   private static boolean isData(Frame frame) {
@@ -322,7 +336,7 @@ public final class Link {
 
   /** Ticks are at least a millisecond apart, and only the earliest one asked for takes place. */
   private void tickIn(long delayMs) {
-    long now = node.loop().nanos() / 1_000_000;
+    long now = realMs();
     long at = Math.max(now + delayMs, Math.min(now, tickedAt) + 1);
     if (leading && at < tickAt) {
       tickAt = at;
@@ -346,38 +360,63 @@ public final class Link {
     long now = node.clock().now();
     long step = steps.forward(now);
     if (step > 0) {
-      active.values().forEach(neighbour -> neighbour.sender.clockStepped(step));
+      neighbours.values().forEach(neighbour -> neighbour.sender.clockStepped(step));
+      activateAll();
     }
-    Map<String, List<CustodyQueue>> lanes = backlog.assign(now);
-    lanes.keySet().forEach(name -> active.put(name, neighbour(name)));
-    outages.due().forEach(name -> active.put(name, neighbour(name)));
+    long real = realMs();
+    backlog.assign(now).forEach(name -> agenda.visitBy(name, real));
+    outages.due().forEach(name -> agenda.visitBy(name, real));
     Deque<Neighbour> turns = new ArrayDeque<>();
-    for (Neighbour neighbour : active.values()) {
-      List<CustodyQueue> waiting = lanes.getOrDefault(neighbour.name, new ArrayList<>());
-      if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
-        neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
-      }
-      if (topology.knows(neighbour.name)) {
+    for (String name : agenda.takeDue(real, MAX_BURST)) {
+      Neighbour neighbour = neighbour(name);
+      if (prepare(neighbour, now)) {
         turns.add(neighbour);
-      } else if (!waiting.isEmpty()) {
-        envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
+      } else {
+        planVisit(neighbour, real, POLL_MS);
       }
     }
-    long pause = POLL_MS;
-    int sent = 0;
-    while (!turns.isEmpty() && sent < MAX_BURST) {
+    for (int sent = 0; !turns.isEmpty() && sent < MAX_BURST; ) {
       Neighbour neighbour = turns.remove();
       long wait = sendOne(neighbour, now);
       if (wait == 0) {
         sent++;
         turns.add(neighbour);
+      } else {
+        planVisit(neighbour, real, wait);
       }
-      pause = Math.min(pause, wait == 0 ? BUSY_POLL_MS : wait);
     }
-    active.values().removeIf(neighbour -> !neighbour.hasWork());
+    turns.forEach(neighbour -> planVisit(neighbour, real, 1));
     // A packet or a datagram wakes an idle link at once, and tidy() looks for anything else.
-    if (!active.isEmpty() || !backlog.isEmpty()) {
-      tickIn(turns.isEmpty() ? pause : 1);
+    if (backlog.hasUnassigned()) {
+      tickIn(0);
+    } else if (agenda.nextAt() != Long.MAX_VALUE) {
+      tickIn(Math.max(0, agenda.nextAt() - realMs()));
+    }
+  }
+
+  /** Returns whether anything can be sent to the neighbour. */
+  private boolean prepare(Neighbour neighbour, long now) {
+    List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
+    if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
+      neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
+    }
+    boolean known = topology.knows(neighbour.name);
+    if (!known && !waiting.isEmpty()) {
+      envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
+    }
+    return known;
+  }
+
+  /** However many neighbours are silent, together they get about 200 visits a second. */
+  private void planVisit(Neighbour neighbour, long real, long waitMs) {
+    if (neighbour.hasWork()) {
+      boolean rests =
+          waitMs >= POLL_MS
+              && neighbour.sender.isSilent()
+              && !neighbour.wasHeardSince(node.clock().now() - MAX_SILENT_REST_MS);
+      long restMs =
+          rests ? Math.min(MAX_SILENT_REST_MS, REST_A_SILENT_MS * backlog.silentCount()) : 0;
+      agenda.visitBy(neighbour.name, real + Math.max(waitMs, restMs));
     }
   }
 
@@ -445,14 +484,13 @@ public final class Link {
         .forEach(
             neighbour ->
                 neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
-    active.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    neighbours.values().forEach(neighbour -> neighbour.sender.closeFlight());
     shareMemory();
     neighbours.values().forEach(this::watchLoss);
     if (leading) {
       reportProgress();
-      if (tickAt == Long.MAX_VALUE) {
-        tickIn(0);
-      }
+      backlog.retryUnrouted();
+      tickIn(0);
     }
   }
 

@@ -31,8 +31,12 @@ public record MulticastSplitter(Topology topology, Set<String> silent, long time
 
   /** The custodian to which a packet would go next, unless it has to go back or to a silent one. */
   public Optional<String> next(String destination, String previous) {
-    Set<String> avoid = new HashSet<>(silent);
-    if (!previous.equals(topology.self())) {
+    Set<String> avoid = silent;
+    // Another party is never on the way to a leaf of ours.
+    if (!previous.equals(topology.self())
+        && (previous.equals(destination)
+            || !topology.routes().plan().isSpur(topology.self(), destination))) {
+      avoid = new HashSet<>(silent);
       avoid.add(previous);
     }
     return topology

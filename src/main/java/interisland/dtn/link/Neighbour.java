@@ -34,6 +34,9 @@ final class Neighbour {
   }
 
   void receive(Frame frame, byte[] tag, int bytes, long now) {
+    if (!wasHeardSince(now - Timing.SHORT_HOP_MS) && timing.isShort()) {
+      sender.probeNow(); // the link may be back
+    }
     lastTag = tag;
     receivedBytes += bytes;
     heardAt = now;
@@ -87,6 +90,10 @@ final class Neighbour {
   void sent(Frame frame, int bytes) {
     sentBytes += bytes;
     spareBytes += frame instanceof Frame.Spare ? bytes : 0;
+  }
+
+  boolean wasHeardSince(long time) {
+    return heardAt >= time;
   }
 
   boolean hasWork() {

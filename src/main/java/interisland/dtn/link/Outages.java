@@ -79,7 +79,7 @@ final class Outages {
     }
   }
 
-  synchronized void setSilent(List<Leg> ours) {
+  synchronized void setSilent(Collection<Leg> ours) {
     silentSince.keySet().retainAll(ours);
     ours.forEach(leg -> silentSince.putIfAbsent(leg, time));
     reconsider();

@@ -77,9 +77,7 @@ final class StreamLeader {
   }
 
   private @Nullable TransportCommand delivery() {
-    return correspondents.busy().stream().anyMatch(PeerStreams::hasMessage)
-        ? new TransportCommand.Deliver()
-        : null;
+    return correspondents.withMessage().isEmpty() ? null : new TransportCommand.Deliver();
   }
 
   /** An acknowledgement is written only when it can leave, so none queues behind an older one. */
@@ -87,7 +85,7 @@ final class StreamLeader {
     long now = replica.clock().now();
     long least = replica.clock().during(ACK_REAL_MS);
     List<String> due = new ArrayList<>();
-    for (PeerStreams them : correspondents.busy()) {
+    for (PeerStreams them : correspondents.owedAck()) {
       long wait = nextAckAt.getOrDefault(them.island, now) - now;
       if (correspondents.needsAck(them)
           && (wait <= 0 || wait > least + MAX_ACK_PAUSE_MS)
@@ -106,13 +104,13 @@ final class StreamLeader {
   private @Nullable TransportCommand resend() {
     long step = steps.forward(replica.clock().now());
     if (step > 0) {
-      for (PeerStreams them : correspondents.busy()) {
+      for (PeerStreams them : correspondents.awaited()) {
         reminders(them).forEach(reminder -> reminder.clockStepped(them, step));
       }
     }
     AckForecast outlook =
         new AckForecast(topology.get().routes(), custody.silent(), link.failedLinks());
-    for (PeerStreams them : correspondents.busy()) {
+    for (PeerStreams them : correspondents.awaited()) {
       long lateMs = link.lateMs(them.island);
       for (RetransmitTimer reminder : reminders(them)) {
         reminder.setLate(lateMs);

@@ -244,8 +244,7 @@ final class StreamState {
   void deliver(List<Run> runs) {
     budget = Transport.WORK_A_COMMAND;
     runs.forEach(this::receive);
-    List<PeerStreams> ready =
-        correspondents.busy().stream().filter(PeerStreams::hasMessage).toList();
+    List<PeerStreams> ready = correspondents.withMessage();
     for (Transport.Channel channel : BY_PRIORITY) {
       for (PeerStreams each : ready) {
         PeerStreams them = correspondents.change(each.island);

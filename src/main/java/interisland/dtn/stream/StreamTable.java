@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,12 @@ final class StreamTable {
   private final StateContext replica;
   private final Map<String, PeerStreams> all = new TreeMap<>();
   private final Map<String, PeerStreams> changed = new TreeMap<>();
-  private final Map<String, PeerStreams> busy = new TreeMap<>();
+  // Each of these has all that meet its condition, and those that have changed since it was read.
+  private final Map<String, PeerStreams> unacknowledged = new TreeMap<>();
+  private final Map<String, PeerStreams> owedAck = new TreeMap<>();
+  private final Map<String, PeerStreams> withMessage = new TreeMap<>();
+  private final List<Map<String, PeerStreams>> selections =
+      List.of(unacknowledged, owedAck, withMessage);
 
   StreamTable(StateContext replica) {
     this.replica = replica;
@@ -44,8 +50,8 @@ final class StreamTable {
               all.put(them.island, them);
               return true;
             });
-    busy.clear();
-    busy.putAll(all);
+    selections.forEach(Map::clear);
+    selections.forEach(selection -> selection.putAll(all));
   }
 
   void flush() {
@@ -59,11 +65,23 @@ final class StreamTable {
     return all.values();
   }
 
-  /** Those with anything to acknowledge, deliver or wait for. Idle ones cost nothing. */
-  List<PeerStreams> busy() {
-    busy.values()
-        .removeIf(them -> !needsAck(them) && them.unacknowledged() == 0 && !them.hasMessage());
-    return List.copyOf(busy.values());
+  /** Those that have yet to acknowledge something. */
+  List<PeerStreams> awaited() {
+    return select(unacknowledged, them -> them.unacknowledged() > 0);
+  }
+
+  List<PeerStreams> owedAck() {
+    return select(owedAck, this::needsAck);
+  }
+
+  List<PeerStreams> withMessage() {
+    return select(withMessage, PeerStreams::hasMessage);
+  }
+
+  private static List<PeerStreams> select(
+      Map<String, PeerStreams> selection, Predicate<PeerStreams> condition) {
+    selection.values().removeIf(condition.negate());
+    return List.copyOf(selection.values());
   }
 
   @Nullable PeerStreams find(String island) {
@@ -111,7 +129,7 @@ final class StreamTable {
     }
     them.ourEpoch = replica.epoch();
     changed.put(island, them);
-    busy.put(island, them);
+    selections.forEach(selection -> selection.put(island, them));
     return them;
   }
 

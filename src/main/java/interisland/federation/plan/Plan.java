@@ -1,7 +1,6 @@
 package interisland.federation.plan;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ public final class Plan {
   private final List<Contact> contacts;
   private final Map<String, NavigableMap<String, Direction>> outward = new HashMap<>();
   private final Map<String, SortedSet<String>> neighbours = new HashMap<>();
+  private final Map<String, List<Direction>> onward = new HashMap<>();
 
   public Plan(List<Contact> contacts) {
     this.contacts = List.copyOf(contacts);
@@ -36,6 +36,24 @@ public final class Plan {
       neighbours.computeIfAbsent(direction.from, _ -> new TreeSet<>()).add(direction.to);
       neighbours.computeIfAbsent(direction.to, _ -> new TreeSet<>()).add(direction.from);
     }
+    outward.forEach(
+        (from, all) ->
+            onward.put(from, all.values().stream().filter(way -> !isLeaf(way.to)).toList()));
+  }
+
+  /** Whether the party has one neighbour, so that no route to another leads through it. */
+  public boolean isLeaf(String party) {
+    return neighbours.getOrDefault(party, Collections.emptySortedSet()).size() == 1;
+  }
+
+  /** Whether two parties are neighbours, and one of them is a leaf. No other route joins them. */
+  public boolean isSpur(String one, String other) {
+    return hangsFrom(one, other) || hangsFrom(other, one);
+  }
+
+  private boolean hangsFrom(String leaf, String hub) {
+    SortedSet<String> all = neighbours.get(leaf);
+    return all != null && all.size() == 1 && all.contains(hub);
   }
 
   /** Those that the party has a contact with, in either direction, sorted by name. */
@@ -92,8 +110,14 @@ public final class Plan {
     return windows;
   }
 
-  Collection<Direction> leaving(String party) {
-    return outward.getOrDefault(party, Collections.emptyNavigableMap()).values();
+  /** The directions from a party to those that are not leaves. */
+  List<Direction> onward(String party) {
+    return onward.getOrDefault(party, List.of());
+  }
+
+  /** The one direction that ends at a party, if that is a leaf. */
+  Optional<Direction> toLeaf(String party) {
+    return isLeaf(party) ? direction(neighbours(party).getFirst(), party) : Optional.empty();
   }
 
   private Optional<Direction> direction(String from, String to) {

@@ -55,18 +55,27 @@ public final class Routes {
    * Empty if there is none, or if both ends are the same. Searches are shared between equal sizes.
    */
   public Optional<Route> route(String from, String to, long time, long bytes, Set<String> avoid) {
-    return route(from, to, time, bytes, Set.copyOf(avoid), Set.of());
+    return route(from, to, time, bytes, avoid, Set.of());
   }
 
   /** The route on which a small message arrives first without crossing these links. */
   public Optional<Route> routeWithout(String from, String to, long time, Set<Leg> barred) {
-    return route(from, to, time, 0, Set.of(), Set.copyOf(barred));
+    return route(from, to, time, 0, Set.of(), barred);
   }
 
   private Optional<Route> route(
       String from, String to, long time, long bytes, Set<String> avoid, Set<Leg> barred) {
+    if (avoid.contains(to)) {
+      return Optional.empty();
+    }
+    if (plan.isSpur(from, to)) {
+      return plan.carry(from, to, time, bytes)
+          .filter(hop -> !barred.contains(hop.leg()))
+          .map(hop -> new Route(List.of(hop)));
+    }
     long elapsed = Math.floorMod(time, SLOT_MS);
-    Search search = new Search(from, time - elapsed, bytes, avoid, barred, false);
+    Search search =
+        new Search(from, time - elapsed, bytes, Set.copyOf(avoid), Set.copyOf(barred), false);
     Tree shared = search(search);
     if (shared.arrival(to) == Tree.NEVER || from.equals(to)) {
       return Optional.empty();

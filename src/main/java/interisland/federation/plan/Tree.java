@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cheapest ways from one party to all others, by Dijkstra's search. Ties go to fewer hops, then
  * to the earlier name, so every node finds the same tree. It grows only as far as the parties asked
- * for, so a near one costs the same in any federation. Any thread may use it.
+ * for, so a near one costs the same in any federation, and it passes over all other leaves. Any
+ * thread may use it.
  */
 final class Tree {
   static final long NEVER = Long.MAX_VALUE;
@@ -34,8 +35,8 @@ final class Tree {
   private final Crossing crossing;
   private final Map<String, Reach> best = new HashMap<>();
 
-  /** The last way by which each party was left, which has the fewest hops so far. */
-  private final Map<String, Reach> shortest = new HashMap<>();
+  /** Every way by which each party was left, earliest first. The last has the fewest hops. */
+  private final Map<String, List<Reach>> departures = new HashMap<>();
 
   private final PriorityQueue<Reach> queue = new PriorityQueue<>(ORDER);
 
@@ -52,27 +53,39 @@ final class Tree {
 
   /** Searches on until nothing still queued could better the party's way. */
   private @Nullable Reach reach(String party) {
-    while (!queue.isEmpty()) {
-      Reach found = best.get(party);
-      if (found != null && ORDER.compare(found, queue.element()) <= 0) {
+    Direction last = best.containsKey(party) ? null : plan.toLeaf(party).orElse(null);
+    while (true) {
+      Reach found = last == null ? best.get(party) : bestBy(last);
+      if (queue.isEmpty() || (found != null && ORDER.compare(found, queue.element()) <= 0)) {
         return found;
       }
       Reach here = queue.remove();
       if (isShorter(here.party, here.hops)) {
-        shortest.put(here.party, here);
+        departures.computeIfAbsent(here.party, _ -> new ArrayList<>()).add(here);
         leave(here);
       }
     }
-    return best.get(party);
+  }
+
+  /** The best way so far that ends with this direction. */
+  private @Nullable Reach bestBy(Direction last) {
+    Reach found = null;
+    for (Reach here : departures.getOrDefault(last.from, List.of())) {
+      var there = new Reach(last.to, crossing.arrival(last, here.time), here.hops + 1, last, here);
+      if (there.time != NEVER && (found == null || ORDER.compare(there, found) < 0)) {
+        found = there;
+      }
+    }
+    return found;
   }
 
   private boolean isShorter(String party, int hops) {
-    Reach known = shortest.get(party);
-    return known == null || (fewestHops && hops < known.hops);
+    List<Reach> known = departures.get(party);
+    return known == null || (fewestHops && hops < known.getLast().hops);
   }
 
   private void leave(Reach here) {
-    for (Direction direction : plan.leaving(here.party)) {
+    for (Direction direction : plan.onward(here.party)) {
       if (!isShorter(direction.to, here.hops + 1)) {
         continue;
       }
