@@ -38,8 +38,12 @@ final class Batches {
   }
 
   static List<Notice.Piece> cut(StatementLog log, long from) {
+    return cut(from, log.end(), log.after(from));
+  }
+
+  static List<Notice.Piece> cut(long from, long to, List<Statement.Signed> statements) {
     ByteWriter plain = new ByteWriter();
-    log.after(from).forEach(signed -> plain.sized(signed.statement()).sized(signed.signature()));
+    statements.forEach(signed -> plain.sized(signed.statement()).sized(signed.signature()));
     byte[] packed =
         new ByteWriter()
             .varint(plain.size())
@@ -51,7 +55,7 @@ final class Batches {
       fragments.add(
           new Notice.Piece(
               from,
-              log.end(),
+              to,
               fragments.size(),
               count,
               Arrays.copyOfRange(packed, at, Math.min(packed.length, at + Notice.PIECE_BYTES))));

@@ -1,7 +1,5 @@
 package interisland.dtn.directory;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
@@ -13,6 +11,7 @@ import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Topology;
 import interisland.federation.Party;
+import interisland.federation.plan.Routes;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Passes a book's statements from neighbour to neighbour, so that each crosses a link at most once
  * each way, and learns who knows our keys. It repeats only what is unanswered a round trip later. A
  * party that has lost its state may be unable to say so, for want of the plan or of a key, so a
- * silent neighbour is sent the whole log unasked. The store's owner owns it. Only {@link #due} and
- * {@link #toRemind} depend on the node; the rest is deterministic.
+ * silent neighbour is sent the whole log unasked, unless it could have answered an invitation. The
+ * store's owner owns it. Only {@link #due} and {@link #toRemind} depend on the node; the rest is
+ * deterministic.
  */
 final class Gossip {
   private static final byte[] LIFE = Keyspace.DIRECTORY.key(2).toBytes();
@@ -49,6 +49,12 @@ final class Gossip {
 
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
+
+  /** So much of the log may go to a neighbour that is not known to be listening. */
+  private static final int UNASKED_BYTES = 4096;
+
+  /** A neighbour within this round trip is asked first. */
+  private static final long NEAR_MS = 10_000;
 
   /** The longest step from one life to the next, in milliseconds of the clock: about 5 hours. */
   private static final long MAX_STRIDE = 1 << 24;
@@ -148,9 +154,14 @@ final class Gossip {
             name ->
                 federationState.topology().knows(name)
                     && isDue(peer(name), clock)
+                    && !isOutOfReach(name)
                     && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
+  }
+
+  private boolean isOutOfReach(String party) {
+    return notices.isOutOfReach(party) && federationState.topology().routes().plan().isLeaf(party);
   }
 
   /** The neighbours that {@link #remind} should be called for now: once in each silence. */
@@ -158,11 +169,9 @@ final class Gossip {
     Set<String> silent = notices.silent();
     reminded.keySet().retainAll(silent);
     return silent.stream()
+        .filter(name -> reminded.getOrDefault(name, 0L) < federationState.log.end())
+        .filter(name -> !notices.isOutOfReach(name) && notices.canReach(name))
         .sorted()
-        .filter(
-            name ->
-                reminded.getOrDefault(name, 0L) < federationState.log.end()
-                    && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
   }
@@ -178,11 +187,7 @@ final class Gossip {
     GossipState peer = peer(party);
     boolean repeat = !hasNews(peer);
     if (neighbours().contains(party) && peer.confirmed < federationState.log.end()) {
-      Batches.cut(
-              federationState.log,
-              Math.max(0, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed)))
-          .forEach(fragment -> post(party, fragment));
-      peer.sent = federationState.log.end();
+      sendLog(peer, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed), now);
     }
     if (awaitsKeys(peer)) {
       post(party, new Notice.KeysQuestion());
@@ -198,6 +203,26 @@ final class Gossip {
               + " Check that it runs, and has our keys");
     }
     save(peer);
+  }
+
+  /**
+   * Each copy of a long stretch would lie in custody for as long as its neighbour is away. So a
+   * near one is first sent an empty batch, and the stretch follows its acknowledgement.
+   */
+  private void sendLog(GossipState peer, long from, long now) {
+    StatementLog log = federationState.log;
+    peer.hailed =
+        !peer.listening && log.exceeds(peer.confirmed, UNASKED_BYTES) && isNear(peer.name, now);
+    peer.listening = false;
+    peer.sent = peer.hailed ? from : log.end();
+    (peer.hailed ? Batches.cut(0, 0, List.of()) : Batches.cut(log, Math.max(0, from)))
+        .forEach(fragment -> post(peer.name, fragment));
+  }
+
+  private boolean isNear(String party, long now) {
+    Routes routes = federationState.topology().routes();
+    return routes.roundTrip(federationState.self, party, now).orElse(Long.MAX_VALUE)
+        < now + NEAR_MS;
   }
 
   /** Takes a notice, which may hold anything. */
@@ -239,6 +264,8 @@ final class Gossip {
       case Notice.Piece fragment -> read(peer, fragment);
       case Notice.Ack ack -> {
         if (ack.theirLife() == life) {
+          peer.listening |= peer.hailed;
+          peer.hailed = false;
           peer.confirmed =
               Math.max(peer.confirmed, Math.min(ack.position(), federationState.log.end()));
         } else if (ack.theirLife() > life) {
@@ -290,6 +317,7 @@ final class Gossip {
 
   private boolean hasNews(GossipState peer) {
     return (neighbours().contains(peer.name)
+            && !peer.hailed
             && Math.max(peer.sent, peer.confirmed) < federationState.log.end())
         || (awaitsKeys(peer) && peer.keysAsked < federationState.keysVersion(federationState.self));
   }
@@ -321,10 +349,7 @@ final class Gossip {
       for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
         for (String next : topology.routes().plan().neighbours(open.remove())) {
           if (seen.add(next)) {
-            (requireNonNull(topology.federation().party(next)).kind() == Party.Kind.AGENT
-                    ? open
-                    : neighbours)
-                .add(next);
+            (topology.party(next).kind() == Party.Kind.AGENT ? open : neighbours).add(next);
           }
         }
       }

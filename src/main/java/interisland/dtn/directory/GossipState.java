@@ -1,6 +1,7 @@
 package interisland.dtn.directory;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 /** Where the directory's exchange with one other party stands. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -18,6 +19,13 @@ final class GossipState {
   long sent = NOTHING;
 
   long confirmed = NOTHING;
+
+  /** Whether it has yet to acknowledge an empty batch, and whether it has just done so. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hailed;
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean listening;
 
   /** The version of our keys that it knows, and the one that we last asked about. */
   long keysKnown = NOTHING;
@@ -39,5 +47,6 @@ final class GossipState {
     sent = NOTHING;
     confirmed = NOTHING;
     repeats = 0;
+    hailed = false;
   }
 }

@@ -26,6 +26,7 @@ final class StatementLog {
 
   private final Store store;
   private final Map<String, NavigableMap<Long, Long>> positions = new HashMap<>();
+  private final NavigableMap<Long, Integer> sizes = new TreeMap<>();
   private long end;
 
   StatementLog(Store store) {
@@ -51,6 +52,18 @@ final class StatementLog {
             : versions.containsKey(version));
   }
 
+  /** Whether the statements after a position come to more than so many bytes. */
+  boolean exceeds(long position, int bytes) {
+    long sum = 0;
+    for (int size : sizes.tailMap(position, false).values()) {
+      sum += size;
+      if (sum > bytes) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isFull(String subject) {
     return positions.getOrDefault(subject, Collections.emptyNavigableMap()).size()
         >= MAX_PER_SUBJECT;
@@ -63,6 +76,7 @@ final class StatementLog {
     store.put(key(row.position()), Cbor.encode(row));
     if (replaced != null) {
       replaced.values().forEach(position -> store.delete(key(position)));
+      replaced.values().forEach(sizes::remove);
     }
     index(row);
   }
@@ -80,6 +94,7 @@ final class StatementLog {
     positions
         .computeIfAbsent(row.subject(), _ -> new TreeMap<>())
         .put(row.version(), row.position());
+    sizes.put(row.position(), row.signed().statement().length + row.signed().signature().length);
     end = row.position();
   }
 

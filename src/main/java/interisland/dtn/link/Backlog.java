@@ -54,6 +54,14 @@ final class Backlog {
   /** Stands for the custodian of the lanes that have no way. */
   private static final String NOWHERE = "";
 
+  /** Whether a hop keeps its packets back, as a short one does while its neighbour is silent. */
+  enum Hold {
+    NONE,
+    PROBED,
+    /** The neighbour is invited to answer even outside its plan. */
+    INVITED
+  }
+
   private record Way(String custodian, Window window) {}
 
   private record Choice(Optional<Route> route, Optional<Way> way, long madeAt, long until) {}
@@ -75,8 +83,7 @@ final class Backlog {
   /** Those of the silent that are not leaves. Only they can be in the way to another party. */
   private final Set<String> obstructing = new TreeSet<>();
 
-  /** Those of the silent whose hop is short, and so sends nothing until they answer. */
-  private final Set<String> holding = new HashSet<>();
+  private final Map<String, Hold> holds = new HashMap<>();
 
   /** The lanes whose custodian is to be found afresh. */
   private final Set<CustodyQueue> unassigned = new TreeSet<>();
@@ -122,7 +129,7 @@ final class Backlog {
     booked.clear();
     overflows.clear();
     silent.clear();
-    holding.clear();
+    holds.clear();
     unassigned.clear();
     custodians.clear();
     assigned.clear();
@@ -230,12 +237,12 @@ final class Backlog {
     }
   }
 
-  synchronized void setHolding(String neighbour, boolean holds) {
-    if (holds) {
-      holding.add(neighbour);
-    } else {
-      holding.remove(neighbour);
-    }
+  synchronized void setHold(String neighbour, Hold hold) {
+    holds.put(neighbour, hold);
+  }
+
+  synchronized Hold hold(String neighbour) {
+    return holds.getOrDefault(neighbour, Hold.NONE);
   }
 
   /** It ends at an agent, if the neighbour is behind one. */
@@ -425,7 +432,7 @@ final class Backlog {
     Window window = way.window;
     long ahead = Math.max(AHEAD_MS, clock.during(AHEAD_REAL_MS));
     if (window.startMs() > now + ahead
-        || (priority >= Packet.BULK_PRIORITY && holding.contains(way.custodian))) {
+        || (priority >= Packet.BULK_PRIORITY && hold(way.custodian) != Hold.NONE)) {
       return 0;
     }
     long soon = window.bytesBetween(now, Math.max(now, window.startMs()) + ahead);

@@ -160,7 +160,9 @@ final class HopSender implements OutboundSession.Outcomes {
     sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
       setSilent(true);
-      backlog.setHolding(neighbour, timing.window(now).isPresent() && timing.isShort());
+    }
+    if (silent) {
+      backlog.setHold(neighbour, hold(timing, now));
     }
     schedule.forgetBefore(spared());
     behind =
@@ -193,7 +195,9 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean shortHop = timing.isShort();
     if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
       probedAt = now;
-      return invites(window, timing, now) ? new Frame.Invitation() : new Frame.Probe(false);
+      return hold(timing, now) == Backlog.Hold.INVITED
+          ? new Frame.Invitation()
+          : new Frame.Probe(false);
     }
     if (silent) {
       Frame notice = notice(window, timing, now);
@@ -243,12 +247,14 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   /** A long hop sends the reminder at its full rate anyway. */
-  private boolean invites(Window window, Timing timing, long now) {
-    return !answeredOnly
-        && timing.isShort()
-        && window.to().equals(neighbour)
-        && lanes.contains(CustodyQueue.reminders(neighbour))
-        && timing.isAnsweredAtOnce(now);
+  private Backlog.Hold hold(Timing timing, long now) {
+    Window window = timing.window(now).orElse(null);
+    if (window == null || !timing.isShort()) {
+      return Backlog.Hold.NONE;
+    }
+    return !answeredOnly && window.to().equals(neighbour) && timing.isAnsweredAtOnce(now)
+        ? Backlog.Hold.INVITED
+        : Backlog.Hold.PROBED;
   }
 
   /** It may be silent only because its plan has run out, and a notice brings it the next. */
@@ -519,7 +525,7 @@ final class HopSender implements OutboundSession.Outcomes {
     silent = now;
     if (!silent) {
       repeats.clear();
-      backlog.setHolding(neighbour, false);
+      backlog.setHold(neighbour, Backlog.Hold.NONE);
     }
     schedule.setSilent(now);
     backlog.setSilent(neighbour, now);

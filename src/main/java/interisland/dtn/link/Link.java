@@ -204,6 +204,11 @@ public final class Link {
     return backlog.count(lane);
   }
 
+  /** See {@link Notices#isOutOfReach}. Any thread may call. */
+  public boolean isOutOfReach(String neighbour) {
+    return backlog.hold(neighbour) == Backlog.Hold.INVITED;
+  }
+
   /** The links, ours or further on, that are known to have failed. Any thread may call. */
   public Set<Leg> failedLinks() {
     return outages.failed();

@@ -17,6 +17,14 @@ public interface Notices {
   /** Whether a notice for that party could leave now or within seconds. */
   boolean canReach(String party);
 
+  /**
+   * Whether a silent neighbour does not answer invitations either. It would if it had only lost the
+   * plan.
+   */
+  default boolean isOutOfReach(String neighbour) {
+    return false;
+  }
+
   /** The neighbours that leave what is sent to them unanswered. */
   Set<String> silent();
 }

@@ -262,6 +262,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       }
 
       @Override
+      public boolean isOutOfReach(String neighbour) {
+        return running != null && running.link.isOutOfReach(neighbour);
+      }
+
+      @Override
       public Set<String> silent() {
         return custody.silent();
       }

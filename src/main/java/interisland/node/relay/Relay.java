@@ -163,6 +163,11 @@ public final class Relay implements Link.Keeper, Notices {
   }
 
   @Override
+  public boolean isOutOfReach(String neighbour) {
+    return link.isOutOfReach(neighbour);
+  }
+
+  @Override
   public Set<String> silent() {
     return custody.silent();
   }
