@@ -11,6 +11,7 @@ import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.PublicPartyKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,16 +40,38 @@ final class Amendments {
     switch (body) {
       case Statement.Terms terms -> setTerms(parties, terms, before.party(terms.name()));
       case Statement.Keys keys -> setKeys(parties, keys, before.party(keys.name()));
-      case Statement.Contacts plan -> contacts = checked(plan.contacts());
+      case Statement.Contacts plan ->
+          contacts = PlanChanges.withPlan(before, checked(plan.contacts()), version);
+      case Statement.Linked link -> contacts = PlanChanges.withLink(contacts, checked(link));
+      case Statement.Several _ -> throw invalid("a part of a statement has parts");
       case Statement.Transfer transfer -> {
         return before.withTitles(List.of(checked(transfer, version)));
       }
     }
+    if (contacts.size() > MAX_CONTACTS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "a plan has at most " + MAX_CONTACTS + " contacts; let them repeat");
+    }
     Map<String, Long> versions = new TreeMap<>(before.versions());
-    if (version > before.version(body.subject())) {
+    if (version > body.versionIn(before)) {
       versions.put(body.subject(), version);
     }
+    if (body instanceof Statement.Contacts) {
+      versions
+          .entrySet()
+          .removeIf(
+              each -> Statement.Linked.isSubject(each.getKey()) && each.getValue() <= version);
+    }
     return new Federation(parties, contacts, versions, before.titles());
+  }
+
+  /** As {@link #apply}, for an operator's local order. Its plan replaces every link. */
+  static Federation overrule(Federation before, Statement.Body body, long version) {
+    Federation after = apply(before, body, version);
+    return body instanceof Statement.Contacts(List<Contact> plan)
+        ? new Federation(after.parties(), List.copyOf(plan), after.versions(), after.titles())
+        : after;
   }
 
   /** Puts the terms that give up a suffix first, so that one order can hand it to another party. */
@@ -67,6 +90,7 @@ final class Amendments {
     List<Statement.Body> last = new ArrayList<>();
     if (!export.contacts().isEmpty()) {
       bodies.add(new Statement.Contacts(export.contacts()));
+      bodies.addAll(PlanChanges.amendments(export));
       for (Party party : known.parties()) {
         if (export.party(party.name()) == null) {
           (party.authority() ? last : bodies).add(new Statement.Terms(party.name(), null));
@@ -83,7 +107,7 @@ final class Amendments {
         .sorted(Comparator.comparing(party -> !party.authority()))
         .forEach(party -> bodies.add(Statement.Terms.of(party)));
     return Stream.concat(bodies.stream(), last.stream())
-        .filter(body -> export.version(body.subject()) > known.version(body.subject()))
+        .filter(body -> body.versionIn(export) > body.versionIn(known))
         .toList();
   }
 
@@ -96,7 +120,10 @@ final class Amendments {
 
   /** Refuses terms that claim another party's suffix. */
   static void requireFreeSuffixes(Federation federation, Statement.Body body) {
-    if (body instanceof Statement.Terms(String name, Party party) && party != null) {
+    if (body instanceof Statement.Terms(String name, Party party)
+        && party != null
+        && federation.parties().stream()
+            .anyMatch(other -> !Collections.disjoint(other.suffixes(), party.suffixes()))) {
       for (Party other : settled(federation).parties()) {
         for (Name suffix : party.suffixes()) {
           if (!other.name().equals(name) && other.suffixes().contains(suffix)) {
@@ -146,6 +173,7 @@ final class Amendments {
       bodies.add(new Statement.Keys(party.name(), party.keys()));
     }
     bodies.add(new Statement.Contacts(federation.contacts()));
+    bodies.addAll(PlanChanges.amendments(federation));
     return bodies;
   }
 
@@ -216,12 +244,15 @@ final class Amendments {
     return title;
   }
 
-  private static List<Contact> checked(List<Contact> contacts) {
-    if (contacts.size() > MAX_CONTACTS) {
-      throw new Refusal(
-          Refusal.Reason.TOO_MANY,
-          "a plan has at most " + MAX_CONTACTS + " contacts; let them repeat");
+  private static Statement.Linked checked(Statement.Linked link) {
+    if (!Statement.Linked.isSubject(link.subject())
+        || !checked(link.contacts()).stream().allMatch(link::covers)) {
+      throw invalid("'" + link.subject() + "' is not the link of its contacts");
     }
+    return link;
+  }
+
+  private static List<Contact> checked(List<Contact> contacts) {
     for (Contact contact : contacts) {
       requireNonNull(contact.to());
       Optional<String> fault = contact.fault();

@@ -139,7 +139,11 @@ public final class Directory implements StateModule<DirectoryCommand> {
             .flatMap(contact -> Stream.of(contact.from(), contact.to()))
             .distinct()
             .forEach(this::requireParty);
-        state(List.of(new Statement.Contacts(contacts)), local, before);
+        if (local) {
+          state(List.of(new Statement.Contacts(contacts)), true, before);
+        } else {
+          federationState().publishPlan(contacts, replica.time());
+        }
       }
       case DirectoryCommand.Rotate(String privateKey) -> rotation().begin(privateKey);
       case DirectoryCommand.Retire(boolean force) -> rotation().retire(force);

@@ -18,6 +18,7 @@ import interisland.federation.trust.Curves;
 import interisland.federation.trust.Keyring;
 import interisland.federation.trust.PartyKey;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 final class FederationState {
   private static final byte[] KEY = Keyspace.DIRECTORY.key(0).toBytes();
   private static final byte[] ONLY_TO_ADD = {1};
+
+  /** An empty row that says that the plan here is an operator's own, and others may not have it. */
+  private static final byte[] LOCAL_PLAN = Keyspace.DIRECTORY.key(12).toBytes();
+
   private static final String REJECTED = "directory-rejected";
 
   /**
@@ -64,6 +70,9 @@ final class FederationState {
   private final Map<String, Map<String, Predicate<Federation>>> lacking = new HashMap<>();
 
   private volatile @Nullable Known known;
+
+  /** What {@link #isRoutine routine} statements have made of the contents, while more follow. */
+  private @Nullable Contents unsaved;
 
   /** Loads what the store has, if anything. */
   FederationState(String self, Store store, Curves curves, Alarms alarms, Runnable changed) {
@@ -155,10 +164,7 @@ final class FederationState {
             .map(Statement.Body.class::cast);
     List<Statement> statements =
         Stream.concat(losers, bodies.stream())
-            .map(
-                body ->
-                    new Statement(
-                        self, Math.max(now, federation().version(body.subject()) + 1), body))
+            .map(body -> new Statement(self, Math.max(now, lastVersion(body) + 1), body))
             .toList();
     Federation wanted = Amendments.settled(amended(contents(), statements).federation());
     // The offers go first, so that no party takes a changed entry for a move.
@@ -166,6 +172,22 @@ final class FederationState {
         Conveyancing.ordered(federation(), wanted, now).stream()
             .map(transfer -> new Statement(self, transfer.generation(), transfer));
     issue(Stream.concat(transfers, statements.stream()).toList(), contents());
+  }
+
+  private long lastVersion(Statement.Body body) {
+    return body instanceof Statement.Contacts
+        ? PlanChanges.newest(federation())
+        : body.versionIn(federation());
+  }
+
+  /** Publishes a plan, as its differences from the last if it is large. */
+  void publishPlan(List<Contact> plan, long now) {
+    publish(
+        store.get(LOCAL_PLAN) == null
+            ? PlanChanges.between(contents().federation().contacts(), plan)
+            : List.of(new Statement.Contacts(plan)),
+        now);
+    store.delete(LOCAL_PLAN);
   }
 
   /** Signs a deed of a suffix that this party holds, with papers that only the taker can read. */
@@ -242,7 +264,10 @@ final class FederationState {
     return mark != null
         && (!Arrays.equals(mark, ONLY_TO_ADD)
             || (body instanceof Statement.Contacts(List<Contact> stated)
-                && new HashSet<>(stated).containsAll(contents().federation().contacts())));
+                && new HashSet<>(
+                        PlanChanges.withPlan(
+                            contents().federation(), stated, body.versionIn(federation())))
+                    .containsAll(contents().federation().contacts())));
   }
 
   private void confirm(String subject) {
@@ -275,13 +300,20 @@ final class FederationState {
     Contents next = before;
     for (Statement.Body body : bodies) {
       Amendments.requireFreeSuffixes(next.federation(), body);
-      next = amended(next, body, source.version(body.subject()));
+      next =
+          amended(
+              next,
+              body,
+              Amendments.overrule(next.federation(), body, source.version(body.subject())));
     }
     List<Title> unmoved =
         Conveyancing.unmoved(
             Amendments.settled(before.federation()), Amendments.settled(next.federation()));
     save(requireSelf(withTitles(next, unmoved)));
     bodies.forEach(body -> confirm(body.subject()));
+    if (bodies.stream().anyMatch(Statement.Contacts.class::isInstance)) {
+      store.put(LOCAL_PLAN, new byte[0]);
+    }
     // Every neighbour sends its statements again, and they are judged anew.
     lacking.keySet().forEach(neighbour -> alarms.clear(REJECTED, neighbour));
     lacking.clear();
@@ -305,61 +337,126 @@ final class FederationState {
         contents().privateKeys().stream().filter(key -> publicText(key).equals(newest)).toList());
   }
 
-  /**
-   * Takes what a neighbour passes on, which may hold anything. Returns it if it changed anything.
-   */
-  Optional<Statement.Body> accept(String neighbour, Statement.Signed signed) {
-    Statement statement;
-    Contents next;
-    try {
-      statement = signed.read();
-      String subject = statement.body().subject();
-      if (log.covers(statement.logSubject(), statement.version())) {
-        return Optional.empty();
-      }
-      String fault = fault(statement, signed);
-      Predicate<Federation> isKnown = isKnown(statement);
-      boolean replaces =
-          statement.version() == federation().version(subject)
-              && fault == null
-              && replacesExport(statement.body());
-      if (isKnown.test(federation()) && !replaces) {
-        // We had it from a file, but those behind us may not have.
-        if (fault == null) {
-          log.append(statement, signed);
-          if (statement.body() instanceof Statement.Conveyed conveyed
-              && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
-            takePapers(statement.issuer(), conveyed);
-          }
-        }
-        return Optional.empty();
-      }
-      if (fault != null) {
-        var subjects = lacking.computeIfAbsent(neighbour, _ -> new HashMap<>());
-        if (subjects.size() < Amendments.MAX_PARTIES) {
-          subjects.put(subject, isKnown);
-        }
-        throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + subject + "' " + fault);
-      }
-      next = amended(contents(), statement.body(), statement.version());
-      next = requireSelf(next);
-    } catch (UncheckedIOException e) {
-      throw e; // our own disk, and not the statement
-    } catch (RuntimeException e) {
-      alarms.raise(
-          REJECTED, neighbour, "it passed on a statement that cannot stand: " + e.getMessage());
-      return Optional.empty();
+  /** Takes what a neighbour passes on, which may hold anything. Returns what changed anything. */
+  List<Statement.Body> accept(String neighbour, List<Statement.Signed> statements) {
+    List<Statement.Body> news = new ArrayList<>();
+    for (Statement.Signed signed : statements) {
+      rejection(() -> accept(neighbour, signed, news))
+          .ifPresent(cause -> alarms.raise(REJECTED, neighbour, cause));
     }
+    saveTaken();
+    return news;
+  }
+
+  private void accept(String neighbour, Statement.Signed signed, List<Statement.Body> news) {
+    Statement statement = signed.read();
+    boolean logged = log.covers(statement.logSubject(), statement.version());
+    // Some of several parts may have been rejected, and are judged anew.
+    if (logged && statement.parts().size() == 1) {
+      return;
+    }
+    boolean routine = isRoutine(statement);
+    if (!routine) {
+      saveTaken();
+    }
+    String fault = fault(statement, signed);
+    int newsBefore = news.size();
+    List<String> rejections = new ArrayList<>();
+    for (Statement part : statement.parts()) {
+      rejection(() -> take(neighbour, part, fault, news)).ifPresent(rejections::add);
+    }
+    if (news.size() > newsBefore) {
+      clearAlarms(neighbour);
+    }
+    rejections.forEach(cause -> alarms.raise(REJECTED, neighbour, cause));
+    if (!routine) {
+      saveTaken();
+    }
+    // Even if we had it from a file, those behind us may not have.
+    if (rejections.size() < statement.parts().size() && fault == null && !logged) {
+      log.append(statement, signed);
+    }
+  }
+
+  /** Throws if the statement is news and cannot stand. */
+  private void take(
+      String neighbour, Statement statement, @Nullable String fault, List<Statement.Body> news) {
+    Statement.Body body = statement.body();
+    Predicate<Federation> isKnown = isKnown(statement);
+    boolean replaces =
+        statement.version() == body.versionIn(latest().federation())
+            && fault == null
+            && replacesExport(body);
+    if (isKnown.test(latest().federation()) && !replaces) {
+      if (fault == null
+          && body instanceof Statement.Conveyed conveyed
+          && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
+        takePapers(statement.issuer(), conveyed);
+      }
+      return;
+    }
+    if (fault != null) {
+      var subjects = lacking.computeIfAbsent(neighbour, _ -> new HashMap<>());
+      if (subjects.size() < Amendments.MAX_PARTIES) {
+        subjects.put(body.subject(), isKnown);
+      }
+      throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + body.subject() + "' " + fault);
+    }
+    unsaved = requireSelf(amended(latest(), body, statement.version()));
     // Papers are believed only from the island that held the suffix here.
-    if (statement.body() instanceof Statement.Conveyed conveyed
+    if (body instanceof Statement.Conveyed conveyed
         && statement.issuer().equals(federation().holder(conveyed.deed().suffix()))) {
       takePapers(statement.issuer(), conveyed);
     }
-    save(next);
-    log.append(statement, signed);
-    confirm(statement.body().subject());
-    clearAlarms(neighbour);
-    return Optional.of(statement.body());
+    confirm(body.subject());
+    news.add(body);
+  }
+
+  /** Runs a step on a neighbour's statement, and gives why that cannot stand, if it cannot. */
+  private static Optional<String> rejection(Runnable step) {
+    try {
+      step.run();
+      return Optional.empty();
+    } catch (UncheckedIOException e) {
+      throw e; // our own disk, and not the statement
+    } catch (RuntimeException e) {
+      return Optional.of("it passed on a statement that cannot stand: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Whether it is an authority's, and cannot change how an authority's next is judged. A run of
+   * these is saved and indexed once.
+   */
+  private boolean isRoutine(Statement statement) {
+    return isAuthority(statement.issuer())
+        && statement.parts().stream()
+            .allMatch(
+                part ->
+                    switch (part.body()) {
+                      case Statement.Linked _ -> true;
+                      case Statement.Keys keys -> !isAuthority(keys.name());
+                      case Statement.Terms(String name, Party party) ->
+                          !isAuthority(name) && (party == null || !party.authority());
+                      default -> false;
+                    });
+  }
+
+  private boolean isAuthority(String name) {
+    return federation().parties().stream()
+        .anyMatch(party -> party.authority() && party.name().equals(name));
+  }
+
+  private Contents latest() {
+    return unsaved != null ? unsaved : contents();
+  }
+
+  private void saveTaken() {
+    Contents taken = unsaved;
+    unsaved = null;
+    if (taken != null) {
+      save(taken);
+    }
   }
 
   private static Predicate<Federation> isKnown(Statement statement) {
@@ -369,8 +466,12 @@ final class FederationState {
     if (statement.body() instanceof Statement.Offered offered) {
       return offered::isKnownTo;
     }
-    String subject = statement.body().subject();
     long version = statement.version();
+    if (statement.body() instanceof Statement.Linked link) {
+      Statement.Linked bare = link.ended();
+      return federation -> version <= bare.versionIn(federation);
+    }
+    String subject = statement.body().subject();
     return federation -> version <= federation.version(subject);
   }
 
@@ -385,7 +486,7 @@ final class FederationState {
     lacking.putIfAbsent(heard, new HashMap<>());
     lacking.forEach(
         (neighbour, subjects) -> {
-          subjects.values().removeIf(isKnown -> isKnown.test(federation()));
+          subjects.values().removeIf(isKnown -> isKnown.test(latest().federation()));
           if (subjects.isEmpty()) {
             alarms.clear(REJECTED, neighbour);
           }
@@ -412,7 +513,7 @@ final class FederationState {
           ? null
           : Conveyancing.fault(federation(), issuer.name(), conveyed.deed());
     }
-    if (!subject.equals(Statement.Keys.subjectOf(issuer.name()))) {
+    if (!(statement.body() instanceof Statement.Keys keys && keys.name().equals(issuer.name()))) {
       return "is stated by " + issuer.name() + ", which is no authority";
     }
     // So that an authority, whose versions are times, can always outbid a stolen key.
@@ -435,8 +536,21 @@ final class FederationState {
   /** Signs with the keys as they were, which is how others know us. */
   private void issue(List<Statement> statements, Contents before) {
     Contents next = requireSelf(amended(before, statements));
-    statements.forEach(statement -> log.append(statement, statement.sign(topology().keyring())));
+    joined(statements)
+        .forEach(statement -> log.append(statement, statement.sign(topology().keyring())));
     save(next);
+  }
+
+  /** Routine statements of one version share their signatures. */
+  private List<Statement> joined(List<Statement> statements) {
+    if (statements.stream().map(Statement::version).distinct().count() > 1
+        || !statements.stream().allMatch(this::isRoutine)) {
+      return statements;
+    }
+    return statements.stream()
+        .gather(Gatherers.windowFixed(Statement.Several.MAX_PARTS))
+        .map(Statement::of)
+        .toList();
   }
 
   private Contents amended(Contents before, List<Statement> statements) {
@@ -449,11 +563,12 @@ final class FederationState {
   }
 
   private Contents amended(Contents before, Statement.Body body, long version) {
+    return amended(before, body, Amendments.apply(before.federation(), body, version));
+  }
+
+  private Contents amended(Contents before, Statement.Body body, Federation after) {
     boolean ownKeys = body.subject().equals(Statement.Keys.subjectOf(self));
-    return new Contents(
-        Amendments.apply(before.federation(), body, version),
-        before.privateKeys(),
-        ownKeys ? 0 : before.switchedAt());
+    return new Contents(after, before.privateKeys(), ownKeys ? 0 : before.switchedAt());
   }
 
   private Contents requireSelf(Contents contents) {
@@ -491,14 +606,18 @@ final class FederationState {
             ? before.topology().routes()
             : new Routes(contacts);
     List<PartyKey> own = contents.privateKeys().stream().map(this::key).toList();
+    Keyring keyring =
+        new Keyring(self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids());
+    if (before != null) {
+      keyring.reuseAgreements(before.topology().keyring());
+    }
     return new Known(
         contents,
         new Topology(
             new Federation(
                 Amendments.settled(stated).parties(), contacts, stated.versions(), stated.titles()),
             routes,
-            new Keyring(
-                self, own, keys, contents.switchedAt() != 0, RetiredKeys.load(store).ids())));
+            keyring));
   }
 
   private Contents contents() {

@@ -140,9 +140,11 @@ final class Gossip {
 
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
-    return neighbours().stream()
-        .filter(name -> peer(name).confirmed < federationState.log.end())
-        .toList();
+    return neighbours().stream().filter(name -> isBehind(peer(name))).toList();
+  }
+
+  private boolean isBehind(GossipState peer) {
+    return peer.has() < federationState.log.end();
   }
 
   /** The parties that {@link #send} should be called for now. */
@@ -186,7 +188,7 @@ final class Gossip {
   void send(String party, long now) {
     GossipState peer = peer(party);
     boolean repeat = !hasNews(peer);
-    if (neighbours().contains(party) && peer.confirmed < federationState.log.end()) {
+    if (neighbours().contains(party) && isBehind(peer)) {
       sendLog(peer, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed), now);
     }
     if (awaitsKeys(peer)) {
@@ -212,10 +214,13 @@ final class Gossip {
   private void sendLog(GossipState peer, long from, long now) {
     StatementLog log = federationState.log;
     peer.hailed =
-        !peer.listening && log.exceeds(peer.confirmed, UNASKED_BYTES) && isNear(peer.name, now);
+        !peer.listening && log.exceeds(peer.has(), UNASKED_BYTES) && isNear(peer.name, now);
     peer.listening = false;
     peer.sent = peer.hailed ? from : log.end();
-    (peer.hailed ? Batches.cut(0, 0, List.of()) : Batches.cut(log, Math.max(0, from)))
+    long start = Math.max(0, from);
+    (peer.hailed
+            ? Batches.cut(0, 0, List.of())
+            : Batches.cut(start, log.end(), log.after(Math.max(start, peer.gave))))
         .forEach(fragment -> post(peer.name, fragment));
   }
 
@@ -240,8 +245,7 @@ final class Gossip {
       federationState.alarms.report(
           "bad-letter", from, "a notice was discarded: " + e.getMessage());
     }
-    if (!awaitsKeys(peer)
-        && (peer.confirmed >= federationState.log.end() || !neighbours().contains(from))) {
+    if (!awaitsKeys(peer) && (!isBehind(peer) || !neighbours().contains(from))) {
       federationState.alarms.clear(UNANSWERED, from);
     }
     save(peer);
@@ -288,13 +292,15 @@ final class Gossip {
     for (var batch = batches.take(peer.name, peer.read);
         batch.isPresent();
         batch = batches.take(peer.name, peer.read)) {
-      for (Statement.Signed signed : batch.get().statements()) {
-        if (federationState.accept(peer.name, signed).orElse(null) instanceof Statement.Keys keys
+      boolean hadAll = !isBehind(peer);
+      for (Statement.Body news : federationState.accept(peer.name, batch.get().statements())) {
+        if (news instanceof Statement.Keys keys
             && keys.keys().size() > 1
             && !keys.name().equals(federationState.self)) {
           answerKeys(keys.name());
         }
       }
+      peer.gave = hadAll ? federationState.log.end() : peer.gave;
       peer.read = Math.max(peer.read, batch.get().to());
       took = true;
     }
@@ -318,7 +324,7 @@ final class Gossip {
   private boolean hasNews(GossipState peer) {
     return (neighbours().contains(peer.name)
             && !peer.hailed
-            && Math.max(peer.sent, peer.confirmed) < federationState.log.end())
+            && Math.max(peer.sent, peer.has()) < federationState.log.end())
         || (awaitsKeys(peer) && peer.keysAsked < federationState.keysVersion(federationState.self));
   }
 

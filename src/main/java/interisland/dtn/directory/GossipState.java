@@ -20,6 +20,10 @@ final class GossipState {
 
   long confirmed = NOTHING;
 
+  /** Our log from what it has confirmed up to here came from it, and is not sent back. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long gave;
+
   /** Whether it has yet to acknowledge an empty batch, and whether it has just done so. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean hailed;
@@ -48,5 +52,11 @@ final class GossipState {
     confirmed = NOTHING;
     repeats = 0;
     hailed = false;
+    gave = 0;
+  }
+
+  /** How far it is known to have our log. */
+  long has() {
+    return gave == 0 ? confirmed : Math.max(confirmed, gave);
   }
 }

@@ -150,7 +150,12 @@ public final class RelayDirectory {
    * written by hand, so only a retired key shows its age.
    */
   private boolean isOutdated(Federation file, Statement.Body body) {
-    return file.version(body.subject()) < federationState.federation().version(body.subject())
+    Federation known = federationState.federation();
+    boolean older =
+        body instanceof Statement.Contacts
+            ? PlanChanges.newest(file) < PlanChanges.newest(known)
+            : body.versionIn(file) < body.versionIn(known);
+    return older
         && (!file.versions().isEmpty()
             || (body instanceof Statement.Keys keys
                 && RetiredKeys.load(federationState.store)

@@ -73,7 +73,7 @@ record Rotation(FederationState federationState, Gossip gossip) {
         switched
             ? Instant.ofEpochMilli(federationState.switchedAt() + OVERLAP_MS + offset).toString()
             : null,
-        federationState.federation().version(Statement.PLAN),
+        PlanChanges.newest(federationState.federation()),
         federationState.federation().parties().size(),
         gossip.neighboursBehind());
   }

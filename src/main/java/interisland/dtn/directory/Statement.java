@@ -26,6 +26,21 @@ record Statement(String issuer, long version, Body body) {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Body {
     String subject();
+
+    /** The version at which a federation knows its subject. */
+    default long versionIn(Federation federation) {
+      return federation.version(subject());
+    }
+  }
+
+  /** Parts of one order under one signature. Each is judged as a statement of that version. */
+  record Several(List<Body> parts) implements Body {
+    static final int MAX_PARTS = 256;
+
+    @Override
+    public String subject() {
+      return parts.getFirst().subject() + " and more";
+    }
   }
 
   /** All about a party but its keys, which are left empty. Null removes the party. */
@@ -55,6 +70,41 @@ record Statement(String issuer, long version, Body body) {
     @Override
     public String subject() {
       return PLAN;
+    }
+  }
+
+  /** All contacts between two parties, in both directions. None ends their link. */
+  record Linked(String link, List<Contact> contacts) implements Body {
+    private static final String PREFIX = "link ";
+
+    static String subjectOf(Contact contact) {
+      return contact.from().compareTo(contact.to()) < 0
+          ? PREFIX + contact.from() + " " + contact.to()
+          : PREFIX + contact.to() + " " + contact.from();
+    }
+
+    static boolean isSubject(String subject) {
+      return subject.startsWith(PREFIX);
+    }
+
+    @Override
+    public String subject() {
+      return link;
+    }
+
+    @Override
+    public long versionIn(Federation federation) {
+      return Math.max(federation.version(link), federation.version(PLAN));
+    }
+
+    boolean covers(Contact contact) {
+      return link.contains(contact.from())
+          && link.contains(contact.to())
+          && link.equals(subjectOf(contact));
+    }
+
+    Linked ended() {
+      return new Linked(link, List.of());
     }
   }
 
@@ -123,6 +173,21 @@ record Statement(String issuer, long version, Body body) {
       Title known = federation.title(deed.suffix());
       return known != null && Objects.equals(known.merge(title()).deed(), known.deed());
     }
+  }
+
+  /** One statement for these, which have the same issuer and version. */
+  static Statement of(List<Statement> parts) {
+    Statement first = parts.getFirst();
+    return parts.size() == 1
+        ? first
+        : new Statement(
+            first.issuer, first.version, new Several(parts.stream().map(Statement::body).toList()));
+  }
+
+  List<Statement> parts() {
+    return body instanceof Several(List<Body> parts)
+        ? parts.stream().map(part -> new Statement(issuer, version, part)).toList()
+        : List.of(this);
   }
 
   /** The subject under which the log keeps it. No party's deed can take the place of another's. */

@@ -96,6 +96,16 @@ public final class Keyring {
     this.voices = List.of(this);
   }
 
+  /** Saves agreeing again on a key with each party. It changes no result. */
+  public void reuseAgreements(Keyring earlier) {
+    earlier.pairs.forEach(
+        (pair, key) -> {
+          if (privateKeys.contains(pair.ours) && keysOf(pair.party).contains(pair.theirs)) {
+            pairs.put(pair, key);
+          }
+        });
+  }
+
   /**
    * A keyring for each of our keys that is listed and held, oldest first, which speaks with that
    * key. This one is among them. A retired key has none.

@@ -52,7 +52,9 @@ class DeedsTest {
             new Deed(FARM, generation, 0, "p2", "p1"),
             new Deed(FARM, generation, generation, "p2", "p2"),
             new Deed(Name.of("p2."), generation, generation, "p1", "p1"))) {
-      assertThat(parties.book(4).accept("p3", signed(deed, new byte[0]))).as("%s", deed).isEmpty();
+      assertThat(parties.book(4).accept("p3", List.of(signed(deed, new byte[0]))))
+          .as("%s", deed)
+          .isEmpty();
     }
     assertThat(parties.book(4).alarms.active()).singleElement().asString().contains("deed of");
     assertHolderEverywhere("p1");
@@ -67,8 +69,10 @@ class DeedsTest {
     byte[] sealed = DeedInbox.seal(parties.book(3).topology().keyring(), deed, PAPERS);
     Statement copy = new Statement("p3", deed.generation(), new Statement.Conveyed(deed, sealed));
 
-    parties.book(2).accept("p1", signed(new Deed(FARM, next, next, "p1", "p1"), new byte[0]));
-    parties.book(2).accept("p3", copy.sign(parties.book(3).topology().keyring()));
+    parties
+        .book(2)
+        .accept("p1", List.of(signed(new Deed(FARM, next, next, "p1", "p1"), new byte[0])));
+    parties.book(2).accept("p3", List.of(copy.sign(parties.book(3).topology().keyring())));
 
     assertThat(parties.book(2).federation().holder(FARM)).isEqualTo("p2");
     assertThat(parties.book(2).inbox.isEmpty()).isTrue();
@@ -101,7 +105,7 @@ class DeedsTest {
     long generation = offered().generation();
     Deed rival = new Deed(FARM, generation, generation, "p3", "p1");
     byte[] sealed = DeedInbox.seal(parties.book(1).topology().keyring(), rival, PAPERS);
-    parties.book(0).accept("p1", signed(rival, sealed));
+    parties.book(0).accept("p1", List.of(signed(rival, sealed)));
     parties.settle();
 
     assertHolderEverywhere("p3");

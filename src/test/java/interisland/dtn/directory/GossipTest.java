@@ -70,7 +70,10 @@ class GossipTest {
             new Statement("p1", 1, new Statement.Contacts(List.of())),
             new Statement("p1", Long.MAX_VALUE, new Statement.Keys("p1", keys)),
             new Statement("p1", 1, new Statement.Keys("p1", List.of("no key"))))) {
-      assertThat(parties.book(0).accept("p1", statement.sign(parties.book(1).topology().keyring())))
+      assertThat(
+              parties
+                  .book(0)
+                  .accept("p1", List.of(statement.sign(parties.book(1).topology().keyring()))))
           .isEmpty();
       assertThat(parties.book(0).alarms.active())
           .extracting(Alarms.Alarm::kind)
@@ -179,7 +182,8 @@ class GossipTest {
           .receive(Packet.notice(2, 1, sender.seal("p0", Notice.context(), plain)));
       byte[] damaged = statement.clone();
       damaged[parties.random.nextInt(damaged.length)] = (byte) parties.random.nextInt();
-      assertThat(parties.book(0).accept("p1", new Statement.Signed(damaged, junk))).isEmpty();
+      assertThat(parties.book(0).accept("p1", List.of(new Statement.Signed(damaged, junk))))
+          .isEmpty();
     }
     assertThat(parties.book(0).federation()).isEqualTo(before);
   }

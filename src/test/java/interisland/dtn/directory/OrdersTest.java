@@ -254,7 +254,7 @@ class OrdersTest {
     Statement.Body terms = Statement.Terms.of(entry(2, false, "p2", "lib"));
     FederationState federationState = parties.book(1);
     federationState.accept(
-        "p0", new Statement("p0", 5, terms).sign(parties.book(2).topology().keyring()));
+        "p0", List.of(new Statement("p0", 5, terms).sign(parties.book(2).topology().keyring())));
 
     parties.book(0).publish(List.of(Statement.Terms.of(entry(3, false, "x"))), parties.now);
     parties.settle();
