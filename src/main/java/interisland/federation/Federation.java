@@ -129,13 +129,18 @@ public record Federation(
     requireOrigin(apex, replica.island());
   }
 
-  /** Refuses a zone that the island may not be the origin of. */
-  public void requireOrigin(Name apex, String island) {
+  /** Refuses the one name that no zone may have. */
+  public static void requireUnreserved(Name apex) {
     if (apex.equals(Overrides.APEX)) {
       throw new Refusal(
           Refusal.Reason.INVALID,
           "the name " + apex + " is reserved for overrides, and cannot be a zone");
     }
+  }
+
+  /** Refuses a zone that the island may not be the origin of. */
+  public void requireOrigin(Name apex, String island) {
+    requireUnreserved(apex);
     String holder = holder(apex);
     if (island.equals(holder)) {
       return;

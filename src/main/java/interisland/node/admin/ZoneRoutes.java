@@ -93,6 +93,7 @@ public final class ZoneRoutes implements RouteGroup {
         "stale_after_s",
         "keep_serial",
         "hide",
+        "local",
         "force",
         "base",
         "format");
@@ -116,7 +117,8 @@ public final class ZoneRoutes implements RouteGroup {
     Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
     Base base = base(call, received);
-    boolean handedOver = isHandedOver(zone, call.flag("force"));
+    boolean local = call.flag("local");
+    boolean handedOver = !local && isHandedOver(zone, call.flag("force"));
     boolean keepSerial = handedOver || call.flag("keep_serial");
     int first = keepSerial ? own : orders.read(() -> serials.numbering(apex)).firstSerial(own);
     if (first != own) {
@@ -125,11 +127,11 @@ public final class ZoneRoutes implements RouteGroup {
           "clients may have seen it before, so sign it with serial %s or later, and use --keep-serial"
               .formatted(Integer.toUnsignedString(first)));
     }
-    if (hide || received.hidden()) {
+    if (!local && (hide || received.hidden())) {
       hideNew(apex);
     }
     var _ = Call.await(headroom.makeFor(apex, first), Orders.PATIENCE);
-    int serial = upload(zone, bound, keepSerial, base);
+    int serial = upload(zone, bound, keepSerial, base, local);
     call.json(
         200,
         Map.of(
@@ -190,18 +192,19 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   /** Returns the zone's serial. */
-  private int upload(Zone zone, long bound, boolean keepSerial, @Nullable Base base) {
+  private int upload(
+      Zone zone, long bound, boolean keepSerial, @Nullable Base base, boolean local) {
     Name apex = zone.apex();
     long upload = random.nextLong();
     Iterator<byte[]> parts = CopyCodec.encode(zone);
     for (int index = 0; ; index++) {
       byte[] part = parts.next();
       boolean last = !parts.hasNext();
-      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
+      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
       if (last) {
         awaitBuilding(apex);
         return orders.give(
-            new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
+            new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base, local));
       }
     }
   }

@@ -66,6 +66,7 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
+    ownZones.connect(feeds.localPlaces());
     state.add(new ZoneAudit(state, feeds::released));
     state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
     return new Island(

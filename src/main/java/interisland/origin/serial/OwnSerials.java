@@ -93,15 +93,21 @@ public final class OwnSerials {
   }
 
   private @Nullable LastShown shownSince(Name apex, ApexSerials record) {
-    LastShown shown = LastShown.read(store, apex);
+    LastShown shown = lastShown(apex);
     return shown != null && (record.ending == null || !shown.origin().equals(state.island()))
         ? shown
         : null;
   }
 
+  /** A replica that a local zone is about to cover may still be shown. */
+  private @Nullable LastShown lastShown(Name apex) {
+    LastShown now = own(apex) == null ? LastShown.of(state.zones().snapshot().get(apex)) : null;
+    return now != null ? now : LastShown.read(store, apex);
+  }
+
   /** The line of an apex with no zone, unless another origin has numbered it since. */
   @Nullable Line lineOfVacant(Name apex, ApexSerials record) {
-    LastShown shown = LastShown.read(store, apex);
+    LastShown shown = lastShown(apex);
     boolean left = record.movedAway || (shown != null && !shown.origin().equals(state.island()));
     return left && record.inherited == null ? null : record.line;
   }
@@ -150,7 +156,13 @@ public final class OwnSerials {
 
   /** Adds a zone that the island numbers. Refuses one whose serial is above the apex's ceiling. */
   public void begin(Ledger.Copy copy, ZoneInfo info) {
+    begin(copy, info, () -> {});
+  }
+
+  /** The same, with a step that clears its place once the zone can no longer be refused. */
+  public void begin(Ledger.Copy copy, ZoneInfo info, Runnable clearPlace) {
     long sequence = begin(copy.built().apex(), serialOf(copy.built()));
+    clearPlace.run();
     install(copy, info, sequence);
   }
 

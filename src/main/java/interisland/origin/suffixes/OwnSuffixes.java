@@ -67,6 +67,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   private final StateContext replica;
   private final Supplier<Federation> federation;
   private final NavigableSet<Name> outdated = new TreeSet<>();
+  private final LocalApexes local;
   private State state = new State();
 
   /** What the last review saw. A review changes nothing the second time. */
@@ -80,6 +81,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public OwnSuffixes(StateContext replica, Ledger ledger, Supplier<Federation> federation) {
     this.replica = replica;
     this.federation = federation;
+    local = new LocalApexes(replica.store());
     ledger.listen(
         new Ledger.Listener() {
           @Override
@@ -90,8 +92,15 @@ public final class OwnSuffixes implements StateModule<Resume> {
             if (outdated.contains(apex) && ownZone(apex) == null) {
               current(apex);
             }
+            if (local.has(apex) && ownZone(apex) == null) {
+              local.remove(apex);
+            }
           }
         });
+  }
+
+  public LocalApexes local() {
+    return local;
   }
 
   /** Whether nothing at this name may leave the island. */
@@ -275,7 +284,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
       }
     }
     for (Name name : order.except()) {
-      if (!awaitsResume(name) || (ownZone(name) == null && !suffixes.contains(name))) {
+      if (!awaitsResume(name)
+          || ((ownZone(name) == null || local.has(name)) && !suffixes.contains(name))) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND, name + " is no suffix or zone that awaits `resume` here");
       }
@@ -307,6 +317,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void reload() {
     byte[] saved = replica.store().get(STATE);
     state = saved == null ? new State() : Cbor.decode(saved, State.class);
+    local.reload();
     outdated.clear();
     byte[] table = Keyspace.SUFFIXES.key(OUTDATED).toBytes();
     Page.walk(replica.store(), table, row -> outdated.add(Name.fromWire(row.key(), table.length)));
@@ -335,7 +346,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
     if (state.paused || !state.awaiting.on().isEmpty()) {
       ownZones()
           .map(Zone::apex)
-          .filter(apex -> awaitsResume(apex) && !isOurs(apex))
+          .filter(apex -> awaitsResume(apex) && !isOurs(apex) && !local.has(apex))
           .toList()
           .forEach(this::outdated);
     }

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.Headroom;
 import interisland.origin.serial.SerialLimits;
+import interisland.origin.suffixes.LocalApexes;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.origin.zones.LastUpdates;
@@ -162,13 +163,14 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   }
 
   /** Refuses an update of an island's zone that is now under another's suffix. */
-  static void checkNotMoved(Zones zones, Name apex, String island) {
+  private void checkNotMoved(Zones zones, Name apex, String island) {
     Zone zone = zones.get(apex);
     Claim claim = zones.claim(apex);
     if (zone != null
         && zone.info().origin().equals(island)
         && claim != null
-        && !claim.island().equals(island)) {
+        && !claim.island().equals(island)
+        && !LocalApexes.has(replica.store(), apex)) {
       throw new Refusal(
           Refusal.Reason.FORBIDDEN,
           "the zone "

@@ -26,9 +26,21 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
    *
    * @param upload tells this upload's parts from another's
    * @param keepSerial whether to take its serial even if a later one may have been shown
+   * @param local whether the zone is for this island alone, and so needs no suffix
    */
-  record Part(Name apex, long upload, int index, byte[] part, boolean last, boolean keepSerial)
-      implements OwnZoneCommand {}
+  record Part(
+      Name apex,
+      long upload,
+      int index,
+      byte[] part,
+      boolean last,
+      boolean keepSerial,
+      boolean local)
+      implements OwnZoneCommand {
+    public Part(Name apex, long upload, int index, byte[] part, boolean last, boolean keepSerial) {
+      this(apex, upload, index, part, last, keepSerial, false);
+    }
+  }
 
   /**
    * Adds the zone whose {@link Part}s have all come.
@@ -36,8 +48,24 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
    * @param base that of its file, if it has one
    */
   record Install(
-      Name apex, long upload, int parts, long staleAfterMs, boolean keepSerial, @Nullable Base base)
-      implements OwnZoneCommand {}
+      Name apex,
+      long upload,
+      int parts,
+      long staleAfterMs,
+      boolean keepSerial,
+      @Nullable Base base,
+      boolean local)
+      implements OwnZoneCommand {
+    public Install(
+        Name apex,
+        long upload,
+        int parts,
+        long staleAfterMs,
+        boolean keepSerial,
+        @Nullable Base base) {
+      this(apex, upload, parts, staleAfterMs, keepSerial, base, false);
+    }
+  }
 
   /** The leader's: drops an upload, unless it has grown since. */
   record Abandon(Name apex, long upload, int parts) implements OwnZoneCommand {}

@@ -49,6 +49,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private final Consumer<Name> infoChanged;
   private final Predicate<Name> followsPrimary;
   private final Uploads uploads;
+  private @Nullable LocalPlaces localPlaces;
   private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
   private long turns;
 
@@ -65,6 +66,11 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     uploads = new Uploads(replica, apex -> key(UPLOADS, apex), apex -> key(PARTS, apex));
     this.federation = federation;
     this.infoChanged = infoChanged;
+  }
+
+  /** Call it before the log runs. */
+  public void connect(LocalPlaces places) {
+    localPlaces = places;
   }
 
   /** The zone, if it is this island's own. Any thread may call. */
@@ -175,7 +181,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private int add(OwnZoneCommand.Part part) {
     Name apex = part.apex();
     Upload before = new Upload(part.upload(), part.index());
-    checkFollows(apex, before);
+    checkFollows(apex, before, part.local());
     uploads.add(apex, before, part.part(), part.last(), numbering(apex, part.keepSerial()));
     return 0;
   }
@@ -183,7 +189,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private int install(OwnZoneCommand.Install install) {
     checkBound(install.staleAfterMs());
     Upload upload = new Upload(install.upload(), install.parts());
-    checkFollows(install.apex(), upload);
+    checkFollows(install.apex(), upload, install.local());
     if (upload.parts() == 0) {
       throw new Refusal(Refusal.Reason.INVALID, "an upload needs at least one part");
     }
@@ -195,21 +201,27 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
         install);
   }
 
-  private void checkFollows(Name apex, Upload before) {
-    federation.get().requireOrigin(apex, replica);
+  private void checkFollows(Name apex, Upload before, boolean local) {
+    if (local) {
+      Federation.requireUnreserved(apex);
+      requireNonNull(localPlaces).requireFree(apex);
+    } else {
+      federation.get().requireOrigin(apex, replica);
+    }
     if (followsPrimary.test(apex)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "the zone " + apex + " is copied from another server");
     }
     Zone held = replica.zones().snapshot().get(apex);
-    if (held != null && !held.info().origin().equals(replica.island())) {
+    boolean own = held != null && held.info().origin().equals(replica.island());
+    if (held != null && !own && !local) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("this island's replica of %s may have changes that %s has lost. It goes with that island's next zone list."
                   + " If `forked-history` is raised, `zone export` the replica if you need it, and `adopt %2$s`")
               .formatted(apex, held.info().origin()));
     }
-    if (held != null) {
+    if (own) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the zone " + apex + " is already here; `interisland zone load` changes it");
@@ -231,7 +243,13 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     Name apex = built.apex();
     boolean moved = serials.isInherited(apex);
     serials.begin(
-        copy, new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false));
+        copy,
+        new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+        () -> {
+          if (install.local()) {
+            requireNonNull(localPlaces).take(apex);
+          }
+        });
     lastUpdates.forget(apex);
     // A zone that comes from another origin may have its updates in it, whatever its file says.
     if (install.base() != null || !moved) {

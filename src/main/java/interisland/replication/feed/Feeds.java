@@ -12,7 +12,9 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Deed;
+import interisland.origin.suffixes.LocalApexes;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -72,7 +74,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     heartbeats =
         new Heartbeats(
             context, serving, replicas, branches, () -> registry().topology(), new Broadcast());
-    publisher = new Publisher(context, heartbeats, this::isHidden, () -> registry().tenures);
+    publisher =
+        new Publisher(
+            context, heartbeats, apex -> registry().isHidden(apex), () -> registry().tenures);
     ancestry = new Ancestry(this::registry, publisher);
     hiding =
         new Hiding(
@@ -313,7 +317,15 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
   public boolean isHidden(Name apex) {
-    return registry().isHidden(apex);
+    LocalApexes local = context.suffixes().local();
+    // A resolver may still know the names of a local zone that has been removed.
+    return registry().isHidden(apex)
+        || local.has(apex)
+        || (local.everHad(apex) && context.zone(apex) == null);
+  }
+
+  public LocalPlaces localPlaces() {
+    return new Covering(context, this::registry, replicas);
   }
 
   /** Whether nothing at this name may leave the island for now. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Signs over the suffixes that this island holds and an authority has offered to another. */
@@ -75,7 +76,10 @@ record Giving(Context context, Registry registry) {
     Predicate<Name> goes = goesWith(suffix);
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
     SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
-    serials.removed().stream().filter(goes).forEach(apex -> promises.put(apex, null));
+    // A local zone may go on from the serials of one that was published at its apex.
+    Stream.concat(serials.removed().stream(), context.suffixes().local().all())
+        .filter(goes)
+        .forEach(apex -> promises.put(apex, null));
     for (Zone zone : currentZones(goes)) {
       promises.put(
           zone.apex(),
@@ -109,7 +113,7 @@ record Giving(Context context, Registry registry) {
 
   private List<Zone> currentZones(Predicate<Name> goes) {
     return context.editor().snapshot().all().stream()
-        .filter(zone -> zone.info().origin().equals(context.island()))
+        .filter(context::isHeldByDeed)
         .filter(zone -> goes.test(zone.apex()) && !context.suffixes().isOutdated(zone.apex()))
         .toList();
   }

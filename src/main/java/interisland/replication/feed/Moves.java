@@ -28,7 +28,7 @@ final class Moves {
   /** Our own zones under another island's deed. This follows from the zones and the deeds. */
   private final NavigableSet<Name> ceded = new TreeSet<>();
 
-  /** The ceded zones that were replaced or removed in this log entry. */
+  /** The ceded and local zones that were replaced or removed in this log entry. */
   private final SortedSet<Name> vacated = new TreeSet<>();
 
   private final Context context;
@@ -152,6 +152,7 @@ final class Moves {
     boolean present = zone != null && zone.info().origin().equals(feed.origin);
     return entitled == gaining
         && !keeps(zone)
+        && !context.suffixes().local().has(listing.apex())
         && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
   }
 
@@ -197,7 +198,8 @@ final class Moves {
   }
 
   void replaced(Name apex) {
-    if (ceded.contains(apex)) {
+    if (ceded.contains(apex)
+        || (context.zone(apex) == null && context.suffixes().local().everHad(apex))) {
       vacated.add(apex);
     }
   }

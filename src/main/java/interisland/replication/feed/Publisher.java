@@ -114,7 +114,7 @@ final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.state.unlisted.add(listing.id());
       own.touched.add(listing.id());
-    } else if (hidden.test(apex) || context.suffixes().isClosed(apex)) {
+    } else if (staysHome(apex)) {
       unreleased.add(apex);
     } else {
       replaced(own, apex);
@@ -205,11 +205,14 @@ final class Publisher {
 
   private @Nullable Zone ownZone(Name apex) {
     Zone zone = context.zone(apex);
-    return zone != null
-            && zone.info().origin().equals(context.island())
-            && !hidden.test(apex)
-            && !context.suffixes().isClosed(apex)
+    return zone != null && zone.info().origin().equals(context.island()) && !staysHome(apex)
         ? zone
         : null;
+  }
+
+  private boolean staysHome(Name apex) {
+    return hidden.test(apex)
+        || context.suffixes().isClosed(apex)
+        || context.suffixes().local().has(apex);
   }
 }

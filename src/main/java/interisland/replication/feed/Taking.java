@@ -58,7 +58,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
 
   private void outdateLostZones(Deeds before, Deeds after) {
     for (Zone zone : context.editor().snapshot().all()) {
-      if (zone.info().origin().equals(context.island()) && !isKept(zone.apex(), before, after)) {
+      if (context.isHeldByDeed(zone) && !isKept(zone.apex(), before, after)) {
         registry.tenures.outdate(zone.apex());
       }
     }
@@ -131,7 +131,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   private void await(Papers.Apex apex, boolean unchecked) {
     Name name = apex.name();
     Zone zone = context.zone(name);
-    boolean own = zone != null && zone.info().origin().equals(context.island());
+    boolean own = zone != null && context.isHeldByDeed(zone);
     Papers.Promise promise = apex.promise();
     if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, promise))) {
       return;

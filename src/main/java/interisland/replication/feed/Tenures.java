@@ -159,7 +159,7 @@ final class Tenures {
 
   private boolean isCurrent(@Nullable Zone zone) {
     return zone != null
-        && zone.info().origin().equals(context.island())
+        && context.isHeldByDeed(zone)
         && !context.suffixes().isOutdated(zone.apex());
   }
 

@@ -97,6 +97,9 @@ final class ZoneCommands {
         description = "Take the file's serial, even if clients may have seen a later one.")
     private boolean keepSerial;
 
+    @Option(names = "--local", description = "Serve it at this island alone. It may have any name.")
+    private boolean local;
+
     @Option(
         names = "--force",
         description = "Add a zone that has moved here, though the file is not its last version.")
@@ -112,6 +115,8 @@ final class ZoneCommands {
           bound,
           "keep_serial",
           keepSerial,
+          "local",
+          local ? true : null,
           "force",
           force ? true : null,
           "hide",

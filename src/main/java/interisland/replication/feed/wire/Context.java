@@ -90,4 +90,9 @@ public record Context(
               replica.loop().execute(() -> done.accept(result));
             });
   }
+
+  /** Whether it is an own zone that goes with its suffix, as all but the local ones do. */
+  public boolean isHeldByDeed(Zone zone) {
+    return zone.info().origin().equals(island()) && !suffixes.local().has(zone.apex());
+  }
 }

@@ -1,0 +1,236 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.feed.FeedCommand;
+import interisland.simulation.Blueprint.Hours;
+import interisland.ticket.Question;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Zones that one island serves alone, on a line from hq by a hub to a shop. */
+class LocalZoneTest {
+  private static final Name HQ = Name.of("hq.");
+  private static final Name LAN = Name.of("lan.hq.");
+  private static final Name REVERSE = Name.of("168.192.in-addr.arpa.");
+
+  private final World world =
+      new World(
+              new Blueprint()
+                  .speed(60)
+                  .island(island("hq", HQ, LAN))
+                  .island(island("hub"))
+                  .island(island("shop", Name.of("shop.")))
+                  .link("hq", "hub", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                  .link("hub", "shop", Hours.ALWAYS, 64_000, 1000, Noise.NONE)
+                  .seeded(false),
+              1)
+          .start();
+
+  @Test
+  void eachIslandHasItsOwnAcrossARestartAndAChangeOfDeeds() {
+    addLocal("hub", REVERSE, "hub");
+    addLocal("shop", REVERSE, "shop");
+    update("shop", REVERSE, "shop", "edited");
+    machine("shop").kill();
+    machine("shop").start();
+    give("hub", "hub.", "new.");
+
+    assertThat(ask("hub", REVERSE)).isEqualTo("hub at 1");
+    assertThat(ask("shop", REVERSE)).isEqualTo("edited at 2");
+    assertThat(ask("hq", REVERSE)).isEqualTo("REFUSED");
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void oneUnderAnOwnSuffixNeitherLeavesNorMovesWithIt() {
+    Name secret = Name.of("secret.shop.");
+    order("hq", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    addLocal("shop", secret, "mine");
+    assertThat(ask("hq", secret)).isEqualTo("NXDOMAIN");
+    order("hq", new FeedCommand.Unsubscribe(List.of(ZonePattern.ALL)));
+    assertThat(ask("hq", secret)).isEqualTo("NXDOMAIN");
+
+    give("shop");
+    give("hub", "hub.", "shop.");
+
+    assertThat(machine("hub").gateway().island().feeds().isAwaited(secret.parent())).isTrue();
+    assertThat(machine("hub").gateway().island().feeds().isAwaited(secret)).isFalse();
+    assertThat(ask("shop", secret)).isEqualTo("mine at 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void coveringAndUncoveringAReplicaShowsNoOlderSerial(boolean whole) {
+    if (whole) {
+      order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    }
+    update("hq", LAN, "hq", "a");
+    assertThat(ask("shop", LAN)).isEqualTo("a at 2");
+
+    addLocal("shop", LAN, "mine");
+    update("shop", LAN, "mine", "edited");
+    update("hq", LAN, "a", "b");
+    update("hq", HQ, "hq", "beside");
+    assertThat(ask("shop", LAN)).isEqualTo("edited at 4");
+    assertThat(ask("shop", HQ)).isEqualTo("beside at 2");
+    assertThat(ask("hub", LAN)).isEqualTo("b at 3");
+    assertThat(alarms()).isEmpty();
+
+    order("shop", new OwnZoneCommand.Remove(LAN));
+    assertThat(ask("shop", LAN)).isEqualTo("MISS");
+    assertThat(alarms()).containsExactly("older-serial");
+    update("hq", LAN, "b", "c");
+    update("hq", LAN, "c", "d");
+    assertThat(ask("shop", LAN)).isEqualTo("d at 5");
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void aZoneThatIsListedLaterStaysCovered() {
+    Name late = Name.of("late.hq.");
+    order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    addLocal("shop", late, "mine");
+    byte[] copy = CopyCodec.encode(zone(late, "hq")).next();
+    order("hq", new OwnZoneCommand.Add(late, 1, 0, copy, true, World.DAY, false));
+    update("hq", late, "hq", "a");
+    assertThat(ask("shop", late)).isEqualTo("mine at 1");
+    order("hq", new OwnZoneCommand.Remove(late));
+    update("shop", late, "mine", "edited");
+
+    assertThat(ask("shop", late)).isEqualTo("edited at 2");
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void itAnswersTheTicketsThatWaitedForItsNames() {
+    world.space.cutOff("shop", true);
+    String ticket = ticket("shop", Name.of("www.lan.hq."));
+    addLocal("shop", LAN, "mine");
+
+    var slip = world.await(machine("shop").gateway().counter().ticket(ticket)).slips().getFirst();
+    assertThat(slip.seq()).isNotZero();
+    world.space.cutOff("shop", false);
+    world.run(30_000);
+    assertThat(ask("shop", LAN)).isEqualTo("mine at 1");
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void aHubMayNotCoverWhatItPassesOn() {
+    order("shop", new FeedCommand.Subscribe(List.of(new ZonePattern(LAN))));
+
+    assertThatThrownBy(() -> addLocal("hub", LAN, "mine")).hasMessageContaining("to shop");
+  }
+
+  @Test
+  void aZoneThatMovesOntoItIsAwaitedAndTheLocalOneIsOnlyKept() {
+    addLocal("shop", LAN, "mine");
+    give("shop", "shop.", "lan.hq.");
+
+    assertThat(ask("hub", LAN)).isEqualTo("MISS");
+    assertThat(machine("shop").gateway().island().feeds().isAwaited(LAN)).isTrue();
+    assertThat(machine("shop").gateway().island().feeds().isUnpromised(LAN)).isTrue();
+  }
+
+  private void give(String island, String... suffixes) {
+    Party old = requireNonNull(world.federation().party(island));
+    List<Name> names = Stream.of(suffixes).map(Name::of).toList();
+    Party entry = new Party(island, old.number(), old.kind(), names, old.keys());
+    order(
+        "hq",
+        new DirectoryCommand.Introduce(new Federation(List.of(entry), List.of()), false, false));
+  }
+
+  private void addLocal(String island, Name apex, String text) {
+    byte[] copy = CopyCodec.encode(zone(apex, text)).next();
+    order(island, new OwnZoneCommand.Part(apex, 1, 0, copy, true, false, true));
+    order(island, new OwnZoneCommand.Install(apex, 1, 1, World.DAY, false, null, true));
+  }
+
+  private void update(String island, Name apex, String from, String to) {
+    var change = new Transaction(apex, List.of(www(apex, from)), List.of(www(apex, to)));
+    assertThat(world.await(machine(island).gateway().updater().apply(List.of(change))).refusal())
+        .isNull();
+    world.run(5000);
+  }
+
+  /** The text and serial of the zone's one host, after a ticket if that misses. */
+  private String ask(String island, Name apex) {
+    Question question = new Question(www(apex, "x").owner(), Type.TXT, false);
+    if (lookUp(island, question).status() == Answer.Status.MISS) {
+      var _ = ticket(island, question.name());
+      world.run(10_000);
+    }
+    Answer answer = lookUp(island, question);
+    if (answer.status() != Answer.Status.OK) {
+      return answer.status().name();
+    }
+    String text = answer.records().getFirst().toString().replaceAll(".*\"(.*)\"", "$1");
+    return text + " at " + answer.zones().getFirst().serial();
+  }
+
+  private String ticket(String island, Name name) {
+    var desk = machine(island).gateway().desk();
+    return world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), name, Type.TXT, false)).id();
+  }
+
+  private Answer lookUp(String island, Question question) {
+    Machine machine = machine(island);
+    return Hosts.lookUp(machine, machine.gateway().fence().latest().zones(), question);
+  }
+
+  private void order(String island, Command<?> command) {
+    world.await(machine(island).gateway().island().state().propose(command));
+    world.run(5000);
+  }
+
+  private Machine machine(String island) {
+    return world.site(island).machines().getFirst();
+  }
+
+  private List<String> alarms() {
+    return world
+        .machines()
+        .flatMap(machine -> machine.alarms().active().stream())
+        .map(alarm -> String.valueOf(alarm.kind()))
+        .toList();
+  }
+
+  private static Rr www(Name apex, String text) {
+    return RecordText.parse("www." + apex + " 300 IN TXT " + text);
+  }
+
+  private static Zone zone(Name apex, String text) {
+    String head = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
+    return ZoneFiles.parse(head.replace("@", apex.toString()) + www(apex, text) + "\n", "zone");
+  }
+
+  private static Blueprint.Island island(String name, Name... apexes) {
+    List<OwnZone> zones =
+        Stream.of(apexes).map(apex -> new OwnZone(zone(apex, name), World.DAY)).toList();
+    return new Blueprint.Island(name, 1, List.of(Name.of(name + ".")), zones, List.of(), true);
+  }
+}
