@@ -213,7 +213,6 @@ class LostStateTest {
   }
 
   @Test
-  @KnownBug("relay-wiped-before-its-report")
   void aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate() {
     world = found(1);
     wipeRelayAfterLargePlan();

@@ -317,7 +317,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Mission time until a copy or {@link #spare} repair may be due. */
   double waitMs(Window window, Timing timing) {
     double spare = takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
-    return Math.min(spare, copies.waitMs());
+    return silent && timing.isShort() ? spare : Math.min(spare, copies.waitMs());
   }
 
   private boolean takesSpare(Window window, Timing timing) {

@@ -64,14 +64,12 @@ public final class Scheduler {
       return longestNanos;
     }
 
-    private void run(Runnable work) {
-      long start = metered ? THREADS.getCurrentThreadCpuTime() : -1;
+    private void runMetered(Runnable work) {
+      long start = THREADS.getCurrentThreadCpuTime();
       work.run();
-      if (start >= 0) {
-        long took = THREADS.getCurrentThreadCpuTime() - start;
-        cpuNanos += took;
-        longestNanos = Math.max(longestNanos, took);
-      }
+      long took = THREADS.getCurrentThreadCpuTime() - start;
+      cpuNanos += took;
+      longestNanos = Math.max(longestNanos, took);
     }
 
     public void pause() {
@@ -117,8 +115,10 @@ public final class Scheduler {
       nanos = task.at();
       if (task.owner().paused) {
         task.owner().held.add(task.work());
+      } else if (!task.owner().dead && task.owner().metered) {
+        task.owner().runMetered(task.work());
       } else if (!task.owner().dead) {
-        task.owner().run(task.work());
+        task.work().run();
       }
     }
     return true;
