@@ -1,17 +1,22 @@
 package interisland.dtn.link;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +37,23 @@ public final class Custody {
     /**
      * The same bytes until a key changes, or null once the packet need not go.
      *
+     * @param offset the packet's place among those that were added with the reference
      * @param asSent whether to give null, too, if a key has changed since the reference was made
      */
-    @Nullable Packet make(byte[] reference, boolean asSent);
+    @Nullable Packet make(byte[] reference, int offset, boolean asSent);
   }
 
-  private record Shelf(CustodyQueue lane, long next, Ranges held) {}
+  /**
+   * A lane's table of contents.
+   *
+   * @param runs for each row that stands for several packets, its first index by its last
+   */
+  private record Shelf(
+      CustodyQueue lane,
+      long next,
+      Ranges held,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          ConcurrentSkipListMap<Long, Long> runs) {}
 
   /** Post has the other tables of the keyspace. */
   private static final int PACKETS = 0;
@@ -58,14 +74,14 @@ public final class Custody {
   private final long limit;
   private final Maker maker;
   // An empty shelf stays, so that an index is never used twice and a late release is harmless.
-  private final Map<CustodyQueue, Shelf> shelves = new TreeMap<>();
+  private final Map<CustodyQueue, Shelf> shelves = new ConcurrentHashMap<>();
   private final Set<CustodyQueue> changed = new TreeSet<>();
   private final Map<CustodyQueue, Duplicates> duplicates = new TreeMap<>();
   private Set<String> silent = Set.of();
   private long packets;
 
   public Custody(Store store, long limit) {
-    this(store, limit, (_, _) -> null);
+    this(store, limit, (_, _, _) -> null);
   }
 
   public Custody(Store store, long limit, Maker maker) {
@@ -99,21 +115,29 @@ public final class Custody {
 
   /** Returns the packet's index in its lane. */
   public long add(CustodyQueue lane, Packet packet) {
-    return add(lane, packet.toBytes());
+    return add(lane, packet.toBytes(), 1);
   }
 
-  /** Holds a packet of our own as a reference, from which it is made each time that it is read. */
-  public long addReference(CustodyQueue lane, byte[] reference) {
-    return add(lane, new ByteWriter().u8(REFERENCE).raw(reference).toBytes());
+  /**
+   * Holds so many packets of our own as a reference, from which each is made when it is read.
+   * Returns the index of the first.
+   */
+  public long addReferences(CustodyQueue lane, byte[] reference, int count) {
+    return add(lane, new ByteWriter().u8(REFERENCE).varint(count).raw(reference).toBytes(), count);
   }
 
-  private long add(CustodyQueue lane, byte[] row) {
+  /** The row is kept under the index of its last packet. */
+  private long add(CustodyQueue lane, byte[] row, int count) {
     Shelf shelf = shelf(lane);
-    store.put(key(PACKETS, lane).u64(shelf.next()).toBytes(), row);
-    shelf.held().add(shelf.next());
-    shelves.put(lane, new Shelf(lane, shelf.next() + 1, shelf.held()));
+    long end = shelf.next() + count;
+    store.put(key(PACKETS, lane).u64(end - 1).toBytes(), row);
+    shelf.held().add(shelf.next(), end);
+    if (count > 1) {
+      shelf.runs().put(end - 1, shelf.next());
+    }
+    shelves.put(lane, new Shelf(lane, end, shelf.held(), shelf.runs()));
     changed.add(lane);
-    packets++;
+    packets += count;
     return shelf.next();
   }
 
@@ -140,11 +164,16 @@ public final class Custody {
   }
 
   private byte @Nullable [] read(CustodyQueue lane, long index, boolean asSent) {
-    byte[] row = store.get(key(PACKETS, lane).u64(index).toBytes());
+    var run = shelf(lane).runs().ceilingEntry(index);
+    long last = run != null && run.getValue() <= index ? run.getKey() : index;
+    byte[] row = store.get(key(PACKETS, lane).u64(last).toBytes());
     if (row == null || row[0] != REFERENCE) {
       return row;
     }
-    Packet packet = maker.make(Arrays.copyOfRange(row, 1, row.length), asSent);
+    ByteReader in = new ByteReader(row);
+    var _ = in.u8();
+    long first = last + 1 - in.varint();
+    Packet packet = maker.make(in.raw(in.remaining()), (int) (index - first), asSent);
     return packet == null ? null : packet.toBytes();
   }
 
@@ -179,13 +208,34 @@ public final class Custody {
 
   private void release(CustodyQueue lane, Ranges.Run indexes) {
     for (Ranges.Run run : shelf(lane).held().remove(indexes.from(), indexes.to())) {
-      deleteRun(store, index -> key(PACKETS, lane).u64(index).toBytes(), run);
+      deleteRows(shelf(lane), run);
       packets -= run.to() - run.from();
       changed.add(lane);
     }
     if (shelf(lane).held().isEmpty()) {
       duplicates.remove(lane);
     }
+  }
+
+  /** Deletes the rows of packets that are no longer held. A row of several goes with the last. */
+  private void deleteRows(Shelf shelf, Ranges.Run released) {
+    Ranges rows = new Ranges();
+    rows.add(released.from(), released.to());
+    for (var run : shelf.runs().tailMap(released.from()).entrySet()) {
+      long first = run.getValue();
+      long last = run.getKey();
+      if (first >= released.to()) {
+        break;
+      }
+      rows.remove(first, last + 1);
+      if (shelf.held().count(first, last + 1) == 0) {
+        rows.add(last);
+        shelf.runs().remove(last);
+      }
+    }
+    rows.runs()
+        .forEach(
+            run -> deleteRun(store, index -> key(PACKETS, shelf.lane()).u64(index).toBytes(), run));
   }
 
   /** Deletes numbered keys. A range costs the store more than a few keys, and less than many. */
@@ -220,7 +270,7 @@ public final class Custody {
 
   private Shelf shelf(CustodyQueue lane) {
     Shelf shelf = shelves.get(lane);
-    return shelf != null ? shelf : new Shelf(lane, 0, new Ranges());
+    return shelf != null ? shelf : new Shelf(lane, 0, new Ranges(), new ConcurrentSkipListMap<>());
   }
 
   private <T> List<T> all(int table, Class<T> type) {

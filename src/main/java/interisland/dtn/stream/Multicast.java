@@ -12,9 +12,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Writes messages that differ only in their heads, so that the body crosses each link once. Every
- * island's stream gets ordinary fragments, so acknowledgements and resends know nothing of this. It
- * runs only while a command is applied.
+ * Writes messages that differ only in their heads, so that the body is stored once, and crosses
+ * each link once. Every island's stream gets ordinary fragments, so acknowledgements and resends
+ * know nothing of this. It runs only while a command is applied.
  */
 final class Multicast {
   static final int PIECE_BYTES = MulticastPacket.MAX_SHARED_PAYLOAD_BYTES - Chain.HASH_BYTES;
@@ -52,12 +52,14 @@ final class Multicast {
         .keySet()
         .retainAll(
             byWay.values().stream().filter(all -> all.size() > 1).flatMap(List::stream).toList());
-    heads.forEach(
-        (to, head) -> {
-          if (!together.containsKey(to)) {
-            mail.send(to, channel, join(head, body));
-          }
-        });
+    SortedMap<String, byte[]> apart = new TreeMap<>(heads);
+    apart.keySet().removeAll(together.keySet());
+    if (body.length > StreamState.PIECE_BYTES && !apart.isEmpty()) {
+      byte[] digest = correspondents.bodies.keep(body, apart.size());
+      apart.forEach((to, head) -> mail.sendShare(to, channel, head, body, digest));
+    } else {
+      apart.forEach((to, head) -> mail.send(to, channel, join(head, body)));
+    }
     return together.isEmpty()
         ? List.of()
         : write(together, channel, body, known).stream()
@@ -73,8 +75,7 @@ final class Multicast {
         body.length < WORTH_ENCLOSING_BYTES
             ? null
             : known.keyring().encrypt(occasion(heads.firstKey(), channel), fragments);
-    boolean once = text != null;
-    long shared = once ? correspondents.bodies.keep(fragments, heads.size()) : 0;
+    byte[] digest = text == null ? new byte[0] : correspondents.bodies.keep(body, heads.size());
     List<MulticastPacket.Addressee> streamFrames = new ArrayList<>();
     heads.forEach(
         (to, head) -> {
@@ -85,12 +86,8 @@ final class Multicast {
           } else {
             streamFrame =
                 new StreamFrame.KeyFrame(mail.append(them, channel, head, false), text.chain());
-            if (once) {
-              correspondents.bodies.append(them, channel, shared, fragments.size());
-            }
-            for (int i = 0; !once && i < fragments.size(); i++) {
-              var _ = mail.append(them, channel, fragments.get(i), i == fragments.size() - 1);
-            }
+            correspondents.bodies.append(
+                them, channel, new byte[0], digest, body.length, PIECE_BYTES);
           }
           streamFrames.add(
               new MulticastPacket.Addressee(known.number(to), mail.seal(them, streamFrame)));

@@ -65,6 +65,10 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
   record Ack(boolean renewed, List<byte[]> channels, List<Long> settled, long pulse)
       implements Body {}
 
+  StreamFrame with(Body other) {
+    return new StreamFrame(epoch, theirEpoch, time, other);
+  }
+
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(theirEpoch);
     switch (body) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +123,35 @@ final class StreamState {
     }
   }
 
+  /** Sends a head and a body that {@link SharedBodies} keeps, as if they were one message. */
+  void sendShare(String to, Transport.Channel channel, byte[] head, byte[] body, byte[] digest) {
+    PeerStreams them = correspondents.change(to);
+    PeerStreams.Streams streams = them.on(channel);
+    long first = streams.next;
+    boolean wasSettled = streams.unacknowledged.isEmpty();
+    correspondents.bodies.append(them, channel, head, digest, body.length, PIECE_BYTES);
+    beginWait(them, streams, wasSettled);
+    if (hasKey(them)) {
+      var start = new StreamFrame.Piece(them.outgoingRenewed, channel, first, false, new byte[0]);
+      int count = (int) (streams.next - first);
+      int keyIds = topology.get().keyring().keyIds(to);
+      byte[] reference =
+          Outgoing.referenceToShare(to, keyIds, streamFrame(them, start), count, head, digest);
+      CustodyQueue lane = new CustodyQueue(priority(channel), to, replica.island());
+      long index = custody.addReferences(lane, reference, count);
+      LongStream.range(index, index + count).forEach(each -> offer.accept(lane, each));
+    }
+  }
+
+  private void beginWait(PeerStreams them, PeerStreams.Streams streams, boolean wasSettled) {
+    if (them.unansweredSince == 0) {
+      them.unansweredSince = replica.time();
+    }
+    if (wasSettled) {
+      streams.advanced(replica.time());
+    }
+  }
+
   void pulse(String to, Transport.Channel channel, byte[] message) {
     PeerStreams them = correspondents.change(to);
     StreamFrame.Pulse pulse =
@@ -142,14 +172,9 @@ final class StreamState {
   /** Puts a stream's next fragment in the outbox. It is for the caller to send it. */
   StreamFrame.Piece append(
       PeerStreams them, Transport.Channel channel, byte[] bytes, boolean last) {
-    if (them.unansweredSince == 0) {
-      them.unansweredSince = replica.time();
-    }
     PeerStreams.Streams streams = them.on(channel);
     streams.addFragment(bytes.length + Packet.MAX_BYTES - PIECE_BYTES);
-    if (streams.unacknowledged.size() == 1) {
-      streams.advanced(replica.time());
-    }
+    beginWait(them, streams, streams.unacknowledged.size() == 1);
     return putInOutbox(
         them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }
@@ -501,21 +526,28 @@ final class StreamState {
     post(them, priority(fragment.channel()), isAwaited(fragment.channel()), fragment);
   }
 
-  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
-    Topology known = topology.get();
-    if (!known.knows(them.island)) {
+  private boolean hasKey(PeerStreams them) {
+    if (!topology.get().knows(them.island)) {
       replica
           .alarms()
           .raise("no-key", them.island, "messages wait for it, but no key is listed for it");
-      return;
+      return false;
     }
     replica.alarms().clear("no-key", them.island);
+    return true;
+  }
+
+  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
+    if (!hasKey(them)) {
+      return;
+    }
+    Topology known = topology.get();
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
     if (body instanceof StreamFrame.Piece fragment) {
       int keyIds = known.keyring().keyIds(them.island);
       byte[] reference =
           Outgoing.reference(them.island, keyIds, streamFrame(them, fragment), fragment);
-      offer.accept(lane, custody.addReference(lane, reference));
+      offer.accept(lane, custody.addReferences(lane, reference, 1));
     } else {
       long self = known.number(known.self());
       Packet packet =

@@ -89,8 +89,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         new Custody(
             replica.store(),
             Custody.MAX_PACKETS,
-            (reference, asSent) ->
-                Outgoing.make(reference, asSent, replica.store(), lastTopology()));
+            (reference, offset, asSent) ->
+                Outgoing.make(reference, offset, asSent, replica.store(), lastTopology()));
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
@@ -154,6 +154,16 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
     }
     mail.pulse(to, channel, message);
+  }
+
+  @Override
+  public boolean keepsBody(byte[] digest) {
+    return correspondents.bodies.has(digest);
+  }
+
+  @Override
+  public byte @Nullable [] keptBody(byte[] digest) {
+    return correspondents.bodies.get(digest);
   }
 
   @Override

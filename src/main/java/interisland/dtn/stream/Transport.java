@@ -1,12 +1,15 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Sha256;
 import interisland.federation.plan.Routes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between islands: authenticated, encrypted, and delivered exactly once and in order on
@@ -161,5 +164,21 @@ public interface Transport {
   /** The neighbours that do not answer on their links. It is replicated. */
   default Set<String> silent() {
     return Set.of();
+  }
+
+  /** Names a body that was sent with heads. */
+  static byte[] digest(byte[] body) {
+    return Arrays.copyOf(Sha256.of(body), 20);
+  }
+
+  /**
+   * Whether such a body is still kept for some island, so that a command need not bring it again.
+   */
+  default boolean keepsBody(byte[] digest) {
+    return false;
+  }
+
+  default byte @Nullable [] keptBody(byte[] digest) {
+    return null;
   }
 }

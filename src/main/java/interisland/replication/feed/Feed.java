@@ -235,6 +235,9 @@ final class Feed {
   /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
   long progress;
 
+  /** Stands for this object in a cache, without keeping it alive. */
+  final Object identity = new Object();
+
   private final Context context;
   private Choice wanted;
 

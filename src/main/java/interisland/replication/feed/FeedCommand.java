@@ -95,7 +95,14 @@ public sealed interface FeedCommand extends Command<Boolean> {
       List<Move> moves,
       @Nullable Moment beatAt,
       byte[] message)
-      implements FeedCommand {}
+      implements FeedCommand {
+    Send with(byte[] other) {
+      return new Send(origin, to, generation, listFrom, listTo, lane, moves, beatAt, other);
+    }
+  }
+
+  /** As {@link SendAlike}, with only the digest of a message that the transport keeps. */
+  record SendKept(Send send, SortedMap<String, Long> others) implements FeedCommand {}
 
   /** The leader's: posts a message to other subscribers too, by generation, if it fits them all. */
   record SendAlike(Send send, SortedMap<String, Long> others) implements FeedCommand {}

@@ -19,10 +19,13 @@ import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,12 +62,44 @@ final class FeedSender {
   private record Alike(Pipeline.Plan plan, List<FeedSubscriber> subscribers) {}
 
   private record Stretch(
-      long id, Cursor.Spot from, List<Step> steps, Seals.@Nullable Place place, byte[] leaf) {}
+      long id,
+      Cursor.Spot from,
+      List<Step> steps,
+      Seals.@Nullable Place place,
+      byte[] leaf,
+      long weight,
+      long bytes) {
+    Stretch(long id, Cursor.Spot from, List<Step> steps, Seals.@Nullable Place place, byte[] leaf) {
+      this(
+          id,
+          from,
+          steps,
+          place,
+          leaf,
+          steps.stream().mapToLong(Step::weight).sum(),
+          steps.stream().mapToLong(step -> step.stored().length).sum());
+    }
+  }
+
+  /** Where history is read from, and how much of it. */
+  private record Reading(long id, Cursor.Spot from, int room) {}
+
+  /** A sequence of an own zone at which a full segment has ended. */
+  private record Seam(long id, long sequence) {}
+
+  private static final int MAX_SEAMS = 4096;
+
+  /** What has been read for the present round of subscribers. */
+  private final Map<Reading, Stretch> read = new HashMap<>();
+
+  private final SequencedSet<Seam> seams = new LinkedHashSet<>();
 
   private final Context context;
   private final CopyMaker copyMaker;
   private final Crowding crowding;
   private final FeedAgenda agenda;
+  private final Encodings encodings;
+  private final Turnstile turnstile = new Turnstile();
   private final Supplier<Registry> registry;
 
   /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
@@ -81,6 +116,7 @@ final class FeedSender {
     this.crowding = crowding;
     this.context = context;
     this.copyMaker = copyMaker;
+    encodings = new Encodings(context);
   }
 
   /** Plans a message for each subscriber, round after round. Those due the same share one. */
@@ -89,6 +125,10 @@ final class FeedSender {
       return; // the list is not that of any heartbeat
     }
     if (feed.own && context.suffixes().isSilent()) {
+      return;
+    }
+    if (turnstile.hasQueue()) {
+      agenda.changed(feed.origin);
       return;
     }
     List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
@@ -103,6 +143,7 @@ final class FeedSender {
       // Those that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =
           waiting.stream().filter(each -> lacksList(feed, each)).toList();
+      read.clear();
       Map<List<Object>, Alike> messages = new LinkedHashMap<>();
       for (FeedSubscriber subscriber : unlisted.isEmpty() ? List.copyOf(waiting) : unlisted) {
         Pipeline.Plan plan = plan(feed, subscriber, round.hasRoom(subscriber, SessionStream.BULK));
@@ -117,12 +158,14 @@ final class FeedSender {
               .add(subscriber);
         }
       }
+      read.clear();
       for (Alike alike : messages.values()) {
         alike.subscribers().stream()
             .gather(Gatherers.windowFixed(MAX_ALIKE))
             .forEach(
                 some ->
-                    new PlannedMessage(context, alike.plan(), some, () -> pump(feed)).start(feed));
+                    new PlannedMessage(context, turnstile, alike.plan(), some, () -> pump(feed))
+                        .start(feed, encodings));
       }
       waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     }
@@ -249,8 +292,11 @@ final class FeedSender {
       if (spot.sent() < context.ledger().oldestSequence(zone.apex())) {
         continue; // only a planned spot can be, and its message is set right when it commits
       }
-      Stretch stretch = stretch(feed, zone, id, spot, (int) room);
-      long bytes = stretch.steps().stream().mapToLong(Step::weight).sum();
+      Stretch stretch =
+          read.computeIfAbsent(
+              new Reading(id, spot, (int) room),
+              reading -> stretch(feed, zone, id, spot, reading.room()));
+      long bytes = stretch.weight();
       boolean alone =
           stretch.steps().getFirst().pieces() > 0 || subscriber.state.apart.contains(id);
       if ((alone || bytes > room) && !stretches.isEmpty()) {
@@ -300,6 +346,9 @@ final class FeedSender {
   private Stretch stretch(Feed feed, Zone zone, long id, Cursor.Spot spot, int room) {
     Ledger ledger = context.ledger();
     List<Step> steps = new ArrayList<>(ledger.history(zone.apex(), spot.sent(), room));
+    if (feed.own && feed.subscribers.size() > 1) {
+      endAtSeam(zone, id, steps);
+    }
     long last = steps.getLast().sequence();
     if (feed.own) {
       return new Stretch(
@@ -317,6 +366,26 @@ final class FeedSender {
         new byte[0]);
   }
 
+  /**
+   * A stretch that does not reach the head ends where another subscriber's has. Those that return
+   * at different serials thus share every segment after their first.
+   */
+  private void endAtSeam(Zone zone, long id, List<Step> steps) {
+    if (steps.getLast().sequence() == zone.head().sequence()) {
+      return;
+    }
+    for (int count = steps.size(); count > 0; count--) {
+      if (seams.contains(new Seam(id, steps.get(count - 1).sequence()))) {
+        steps.subList(count, steps.size()).clear();
+        return;
+      }
+    }
+    seams.add(new Seam(id, steps.getLast().sequence()));
+    if (seams.size() > MAX_SEAMS) {
+      seams.removeFirst();
+    }
+  }
+
   /** In the bulk lane, a relay would hold it back behind the very segments that wait for it. */
   private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot) {
     Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
@@ -326,10 +395,6 @@ final class FeedSender {
         List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
         piece.stored().length / USUAL_COMPRESSION,
         () -> new FeedMessage.Piece(id, spot.piece(), DeltaCodec.encode(List.of(piece))));
-  }
-
-  private static long bytes(Stretch stretch) {
-    return stretch.steps().stream().mapToLong(step -> step.stored().length).sum();
   }
 
   private Pipeline.Plan write(Feed feed, List<Stretch> stretches) {
@@ -348,12 +413,13 @@ final class FeedSender {
     long epoch = feed.epoch();
     Stamp listed = feed.timeline.last();
     Stamp latest = feed.own ? latestChange(feed, stretches) : Stamp.START;
-    long bytes = stretches.stream().mapToLong(FeedSender::bytes).sum() / USUAL_COMPRESSION;
+    long bytes = stretches.stream().mapToLong(Stretch::bytes).sum() / USUAL_COMPRESSION;
     return new Pipeline.Plan(
         SessionStream.QUICK,
         feed.state.version,
         moves,
         bytes,
+        feed.own ? List.of(epoch, listed) : null,
         () -> {
           List<Step> steps = new ArrayList<>();
           List<FeedMessage.Sealed<FeedMessage.Run>> groups = new ArrayList<>();

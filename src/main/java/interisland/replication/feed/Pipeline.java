@@ -24,6 +24,7 @@ final class Pipeline {
    *
    * @param listTo the version of the zone list that the subscriber has afterwards
    * @param bytes about how long it will be
+   * @param basis with the moves, all that decides what the message says. Null if that is not known
    * @param message runs in the background
    */
   record Plan(
@@ -31,7 +32,17 @@ final class Pipeline {
       long listTo,
       List<FeedCommand.Move> moves,
       long bytes,
+      @Nullable Object basis,
       Supplier<FeedMessage> message) {
+    Plan(
+        SessionStream lane,
+        long listTo,
+        List<FeedCommand.Move> moves,
+        long bytes,
+        Supplier<FeedMessage> message) {
+      this(lane, listTo, moves, bytes, null, message);
+    }
+
     /** Plans made at one moment for which this is equal have the same message. */
     List<Object> likeness(long listFrom) {
       return List.of(lane, listFrom, listTo, moves);

@@ -4,6 +4,8 @@ import interisland.replication.feed.wire.Context;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +18,21 @@ final class PlannedMessage {
   private final Context context;
   private final List<FeedSubscriber> subscribers;
   private final Runnable committed;
-  private @Nullable FeedCommand command;
+  private final Turnstile turnstile;
+  private @Nullable Supplier<FeedCommand> command;
   private long bytes;
   private boolean proposed;
   private boolean abandoned;
 
   /** The callback runs when it has been committed. */
   PlannedMessage(
-      Context context, Pipeline.Plan plan, List<FeedSubscriber> subscribers, Runnable committed) {
+      Context context,
+      Turnstile turnstile,
+      Pipeline.Plan plan,
+      List<FeedSubscriber> subscribers,
+      Runnable committed) {
     this.context = context;
+    this.turnstile = turnstile;
     this.plan = plan;
     this.subscribers = subscribers;
     this.committed = committed;
@@ -39,7 +47,7 @@ final class PlannedMessage {
     return proposed;
   }
 
-  void start(Feed feed) {
+  void start(Feed feed, Encodings encodings) {
     FeedSubscriber first = subscribers.getFirst();
     long generation = first.state.generation;
     long listFrom = first.pipeline.listSent(first);
@@ -52,22 +60,30 @@ final class PlannedMessage {
       subscriber.pipeline.drafts.add(this);
     }
     Moment beatAt = plan.listTo() == listFrom ? null : feed.state.beatAt;
-    context.inBackground(
-        () -> plan.message().get().encode(),
+    Function<byte[], FeedCommand.Send> send =
+        message ->
+            new FeedCommand.Send(
+                feed.origin,
+                first.island,
+                generation,
+                listFrom,
+                plan.listTo(),
+                plan.lane(),
+                plan.moves(),
+                beatAt,
+                message);
+    encodings.encode(
+        feed,
+        plan,
         message -> {
-          var send =
-              new FeedCommand.Send(
-                  feed.origin,
-                  first.island,
-                  generation,
-                  listFrom,
-                  plan.listTo(),
-                  plan.lane(),
-                  plan.moves(),
-                  beatAt,
-                  message);
-          command = others.isEmpty() ? send : new FeedCommand.SendAlike(send, others);
-          bytes = message.length;
+          command =
+              () ->
+                  context.transport().keepsBody(message.digest())
+                      ? new FeedCommand.SendKept(send.apply(message.digest()), others)
+                      : others.isEmpty()
+                          ? send.apply(message.bytes())
+                          : new FeedCommand.SendAlike(send.apply(message.bytes()), others);
+          bytes = message.bytes().length;
           proposeInTurn();
         });
   }
@@ -78,16 +94,8 @@ final class PlannedMessage {
       return;
     }
     proposed = true;
-    context.propose(
-        command,
-        applied -> {
-          if (applied) {
-            subscribers.forEach(each -> each.pipeline.drafts.remove(this));
-            committed.run();
-          } else {
-            abandon();
-          }
-        });
+    Supplier<FeedCommand> ready = command;
+    turnstile.enter(subscribers.size(), () -> context.propose(ready.get(), this::ended));
     for (FeedSubscriber subscriber : subscribers) {
       PlannedMessage next = subscriber.pipeline.nextToPropose();
       if (next != null) {
@@ -96,7 +104,17 @@ final class PlannedMessage {
     }
   }
 
-  /** With it go all the drafts of its subscribers, and so those of whoever shares one. */
+  private void ended(boolean applied) {
+    turnstile.leave(subscribers.size());
+    if (applied) {
+      subscribers.forEach(each -> each.pipeline.drafts.remove(this));
+      committed.run();
+    } else {
+      abandon();
+    }
+  }
+
+  /** Cancels these subscribers' planned messages, recursively. */
   private void abandon() {
     if (abandoned) {
       return;

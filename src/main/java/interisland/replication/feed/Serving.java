@@ -267,6 +267,15 @@ final class Serving {
     subscriber.state.generation = feed.nextNumber();
   }
 
+  /** See {@link FeedCommand.SendKept}. */
+  void sendKept(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
+    byte[] message = context.transport().keptBody(send.message());
+    if (message == null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the message is no longer kept");
+    }
+    send(feed, send.with(message), others);
+  }
+
   /** Posts a message that the leader wrote, unless a session has moved since it was planned. */
   void send(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
     SortedMap<String, Long> generations = new TreeMap<>(others);

@@ -22,11 +22,11 @@ class OutgoingTest {
     byte[] current = Outgoing.reference("b", keyIds, frame, fragment);
     byte[] earlier = Outgoing.reference("b", keyIds + 1, frame, fragment);
 
-    assertThat(Outgoing.make(earlier, true, store, topology)).isNull();
-    assertThat(Outgoing.make(earlier, false, store, topology)).isNotNull();
-    assertThat(Outgoing.make(current, true, store, topology))
+    assertThat(Outgoing.make(earlier, 0, true, store, topology)).isNull();
+    assertThat(Outgoing.make(earlier, 0, false, store, topology)).isNotNull();
+    assertThat(Outgoing.make(current, 0, true, store, topology))
         .isNotNull()
         .usingRecursiveComparison()
-        .isEqualTo(Outgoing.make(earlier, false, store, topology));
+        .isEqualTo(Outgoing.make(earlier, 0, false, store, topology));
   }
 }
