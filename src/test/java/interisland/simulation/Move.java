@@ -56,7 +56,7 @@ final class Move implements Story {
     www = Workload.below("www", apex);
     hasParent = zones.random.nextBoolean();
     wildcard = Workload.below("*", apex);
-    hides = zones.random.nextBoolean();
+    hides = zones.random.nextInt(4) == 0;
     watch = new MoveWatch(zones, apex, www, wildcard);
     secrets = new MovedSecrets(zones, apex, www);
     source = home;
@@ -201,8 +201,9 @@ final class Move implements Story {
   private Optional<Runnable> stepAt(Site site, Island island) {
     boolean holds = site.name().equals(island.directory().federation().holder(apex));
     if (island.suffixes().isOutdated(apex)) {
-      // Only a restore can bring a suffix back without its zone.
-      boolean forced = holds && zones.hasRestored();
+      // Only a restore can bring a suffix back without its zone, and an island that has
+      // forgotten its deed cannot tell what that named.
+      boolean forced = (holds && zones.hasRestored()) || island.feeds().isUnpromised(apex);
       return Optional.of(
           () ->
               zones.order(

@@ -250,6 +250,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.awaited().containsKey(apex);
   }
 
+  /** See {@link Tenures#isUnpromised}. */
+  public boolean isUnpromised(Name apex) {
+    return registry().tenures.isUnpromised(apex);
+  }
+
   /** See {@link Tenures#isPromised}. */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
     return registry().tenures.isPromised(apex, digest, force);

@@ -59,7 +59,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   private void outdateLostZones(Deeds before, Deeds after) {
     for (Zone zone : context.editor().snapshot().all()) {
       if (zone.info().origin().equals(context.island()) && !isKept(zone.apex(), before, after)) {
-        context.suffixes().outdated(zone.apex());
+        registry.tenures.outdate(zone.apex());
       }
     }
     List.copyOf(registry.tenures.awaited().keySet()).stream()
@@ -125,7 +125,8 @@ record Taking(Context context, Registry registry, Hiding hiding) {
   }
 
   /**
-   * With {@code unchecked}, a zone that is here already stays current only if it is that version.
+   * With {@code unchecked}, a zone that is here already stays current only if it began as that
+   * version.
    */
   private void await(Papers.Apex apex, boolean unchecked) {
     Name name = apex.name();
@@ -139,14 +140,15 @@ record Taking(Context context, Registry registry, Hiding hiding) {
     if (zone != null
         && own
         && promise != null
-        && promise.matches(zone.head().digest())
+        && (promise.matches(zone.head().digest()) || registry.tenures.wasAddedAs(name, promise))
         && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
+      registry.tenures.state.handedOver.remove(name);
       registry.tenures.acknowledge(name, promise);
       return;
     }
-    context.suffixes().outdated(name);
+    registry.tenures.outdate(name);
     if (apex.ceiling() != null) {
       serials.takeOver(name, apex.ceiling());
     }

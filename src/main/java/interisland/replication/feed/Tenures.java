@@ -37,6 +37,12 @@ final class Tenures {
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     SortedSet<Name> released = new TreeSet<>();
 
+    /** Our outdated zones that are as a deed of ours named them. */
+    SortedSet<Name> handedOver = new TreeSet<>();
+
+    /** The first digests of the zones that were added under a closed suffix with no promise. */
+    SortedMap<Name, byte[]> addedAs = new TreeMap<>();
+
     /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
     long version;
   }
@@ -105,13 +111,39 @@ final class Tenures {
   /** A zone has been added or replaced here, from a file, a primary or a resolver. */
   void replaced(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
-    Zone zone = promise == null ? null : context.zone(apex);
-    if (promise != null && zone != null && isCurrent(zone)) {
+    Zone zone = context.zone(apex);
+    if (zone == null || !context.suffixes().isOutdated(apex)) {
+      state.handedOver.remove(apex); // a restore replaces an outdated zone with itself
+    }
+    state.addedAs.remove(apex);
+    if (zone == null || !isCurrent(zone)) {
+      return;
+    }
+    if (promise != null) {
       endWait(apex);
       if (promise.matches(zone.head().digest())) {
         acknowledge(apex, promise);
       }
+    } else if (zone.whole() && context.suffixes().awaitsPublish(apex)) {
+      state.addedAs.put(apex, zone.head().digest()); // the deed's papers may be still to come
     }
+  }
+
+  /** Whether the zone was added as the promised version, whatever has changed in it since. */
+  boolean wasAddedAs(Name apex, Papers.Promise promise) {
+    byte[] digest = state.addedAs.get(apex);
+    return digest != null && promise.matches(digest);
+  }
+
+  /** Whether an outdated zone may have updates that no deed has named. Only force removes it. */
+  boolean isUnpromised(Name apex) {
+    return context.suffixes().isOutdated(apex) && !state.handedOver.contains(apex);
+  }
+
+  /** Withholds an own zone. Another island may change it from now on. */
+  void outdate(Name apex) {
+    state.addedAs.remove(apex);
+    context.suffixes().outdated(apex);
   }
 
   /** Tells the island that keeps a zone for export that this one now has that very version. */
