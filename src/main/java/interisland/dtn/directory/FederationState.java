@@ -3,6 +3,7 @@ package interisland.dtn.directory;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -45,7 +46,7 @@ final class FederationState {
   /** An empty row that says that the plan here is an operator's own, and others may not have it. */
   private static final byte[] LOCAL_PLAN = Keyspace.DIRECTORY.key(12).toBytes();
 
-  private static final String REJECTED = "directory-rejected";
+  private static final AlarmKind REJECTED = AlarmKind.DIRECTORY_REJECTED;
 
   /**
    * All that is stored but the log.

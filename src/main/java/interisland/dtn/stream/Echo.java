@@ -25,19 +25,11 @@ public record Echo(long elapsed, long sentAt, long sinceMs) {
   }
 
   /**
-   * The time that a message states, unless it can have been written well before. Packets always
-   * wait a little, so a stated time that is only just past the bound is the better of the two.
-   */
-  public static long believed(long stated, long writtenAfter, StateContext replica) {
-    return Math.min(stated, writtenAfter + replica.toleranceMs() / 3);
-  }
-
-  /**
-   * Whether the stated time is not {@link #believed}. No acknowledgement answers a pulse, so its
-   * reader then has to {@linkplain Transport#renewEcho begin a new round trip}.
+   * Whether the stated time is well past what the echo proves. No acknowledgement answers a pulse,
+   * so its reader then has to {@linkplain Transport#renewEcho begin a new round trip}.
    */
   public static boolean isDoubted(long stated, long writtenAfter, StateContext replica) {
-    return believed(stated, writtenAfter, replica) < stated;
+    return writtenAfter + replica.toleranceMs() / 3 < stated;
   }
 
   /** Reads a time or a duration, small enough that sums of a few do not overflow. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.FadingAlarms;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Custody;
@@ -95,7 +96,7 @@ final class StreamState {
     this.offer = offer;
     sharedPayloads = new SharedPayloads(replica.store(), this::keep);
     keyAlarms = new KeyAlarms(replica.alarms());
-    badMessages = new FadingAlarms(replica.alarms(), "bad-letter", Transit.QUIET_MS);
+    badMessages = new FadingAlarms(replica.alarms(), AlarmKind.BAD_LETTER, Transit.QUIET_MS);
   }
 
   void clearOldAlarms() {
@@ -232,7 +233,7 @@ final class StreamState {
       replica
           .alarms()
           .raise(
-              "unknown-party",
+              AlarmKind.UNKNOWN_PARTY,
               "post",
               "node " + packet.source() + " writes, but is not in the federation");
       return;
@@ -350,7 +351,7 @@ final class StreamState {
         replica
             .alarms()
             .raise(
-                "old-epoch",
+                AlarmKind.OLD_EPOCH,
                 them.island,
                 "it has met a later epoch of this island, " + streamFrame.theirEpoch());
       }
@@ -519,7 +520,10 @@ final class StreamState {
         body instanceof StreamFrame.Ack
             || (body instanceof StreamFrame.Piece fragment && ASKING.contains(fragment.channel()));
     return new StreamFrame(
-        them.announcedEpoch(), them.theirEpoch, timed ? replica.time() : 0, body);
+        them.announcedEpoch(),
+        them.theirEpoch,
+        timed ? them.timeliness.stamp(replica.time()) : 0,
+        body);
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {
@@ -530,10 +534,11 @@ final class StreamState {
     if (!topology.get().knows(them.island)) {
       replica
           .alarms()
-          .raise("no-key", them.island, "messages wait for it, but no key is listed for it");
+          .raise(
+              AlarmKind.NO_KEY, them.island, "messages wait for it, but no key is listed for it");
       return false;
     }
-    replica.alarms().clear("no-key", them.island);
+    replica.alarms().clear(AlarmKind.NO_KEY, them.island);
     return true;
   }
 

@@ -3,8 +3,10 @@ package interisland.dtn.stream;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
+import interisland.base.time.SetBack;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -337,6 +339,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public void setBack(SetBack step) {
+    for (PeerStreams them : List.copyOf(correspondents.all())) {
+      correspondents.change(them.island).timeliness.setBack(step.byMs());
+    }
+  }
+
+  @Override
   public void flush() {
     custody.flush();
     correspondents.flush();
@@ -480,7 +489,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       known = new Topology(federation.get(), routes.get(), keyring.get());
       topology = known;
       transit.clearAlarms();
-      replica.alarms().clear("unknown-party", "post");
+      replica.alarms().clear(AlarmKind.UNKNOWN_PARTY, "post");
       if (running != null) {
         running.link.use(known);
       }

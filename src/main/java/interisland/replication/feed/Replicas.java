@@ -12,6 +12,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -196,7 +197,7 @@ final class Replicas {
     if (keeps) {
       listener
           .namesToKeep(feed.origin, apex)
-          .forEach(name -> kept.put(name, requireNonNull(whole.verdict(name))));
+          .forEach(name -> kept.put(name, requireNonNull(ProvedVerdicts.of(whole, name))));
     }
     empty(feed, listing, followed && !adopted ? head.sequence() : 0);
     if (adopted) {
@@ -260,6 +261,7 @@ final class Replicas {
       context.ledger().remove(listing.apex());
     }
     feed.state.forkedPartials.remove(listing.apex());
+    feed.state.doubted.remove(listing.apex());
     feed.state.withdrawn.remove(listing.apex());
     long epoch = listing.shape().epoch();
     long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
@@ -307,6 +309,7 @@ final class Replicas {
 
   void remove(Feed feed, Name apex) {
     boolean forked = feed.state.forkedPartials.remove(apex);
+    feed.state.doubted.remove(apex);
     if (feed.state.withdrawn.remove(apex) && !isEntitled(feed, apex)) {
       claims.get().reassignSoon(); // another origin may be waiting for its place
     }

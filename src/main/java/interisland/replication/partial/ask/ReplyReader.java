@@ -3,6 +3,7 @@ package interisland.replication.partial.ask;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Page;
 import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
@@ -192,7 +193,7 @@ final class ReplyReader {
 
   private void take(Origin origin, Reply reply) {
     long writtenAfter = transport.writtenAfter(origin.island, reply.extras().echo());
-    long confirmedAt = believed(origin, Echo.believed(reply.time(), writtenAfter, replica));
+    long confirmedAt = believed(origin, Math.min(reply.time(), writtenAfter));
     if (reply.extras().pulse() && Echo.isDoubted(reply.time(), writtenAfter, replica)) {
       transport.renewEcho(origin.island);
     }
@@ -288,7 +289,7 @@ final class ReplyReader {
       replica
           .alarms()
           .report(
-              "foreign-zone",
+              AlarmKind.FOREIGN_ZONE,
               origin.island,
               "it replied for zone " + section.apex() + ", which is not under its suffixes here");
     }
