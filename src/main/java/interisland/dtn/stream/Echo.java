@@ -2,6 +2,7 @@ package interisland.dtn.stream;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Ranges;
 
 /**
@@ -21,6 +22,14 @@ public record Echo(long elapsed, long sentAt, long sinceMs) {
 
   public ByteWriter write(ByteWriter out) {
     return out.varint(elapsed).varint(sentAt).varint(sinceMs);
+  }
+
+  /**
+   * Whether the stated time is well past what the echo proves. No acknowledgement answers a pulse,
+   * so its reader then has to {@linkplain Transport#renewEcho begin a new round trip}.
+   */
+  public static boolean isDoubted(long stated, long writtenAfter, StateContext replica) {
+    return writtenAfter + replica.toleranceMs() / 3 < stated;
   }
 
   /** Reads a time or a duration, small enough that sums of a few do not overflow. */

@@ -91,8 +91,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         new Custody(
             replica.store(),
             Custody.MAX_PACKETS,
-            (reference, asSent) ->
-                Outgoing.make(reference, asSent, replica.store(), lastTopology()));
+            (reference, offset, asSent) ->
+                Outgoing.make(reference, offset, asSent, replica.store(), lastTopology()));
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
@@ -148,6 +148,29 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     for (MulticastSplitter.Sorted each : circulars.send(heads, channel, body, sorter())) {
       offer(each.lane(), custody.add(each.lane(), each.packet()), ageMs);
     }
+  }
+
+  @Override
+  public void pulse(String to, Channel channel, byte[] message) {
+    if (message.length > MAX_PULSE_BYTES) {
+      throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
+    }
+    mail.pulse(to, channel, message);
+  }
+
+  @Override
+  public boolean keepsBody(byte[] digest) {
+    return correspondents.bodies.has(digest);
+  }
+
+  @Override
+  public byte @Nullable [] keptBody(byte[] digest) {
+    return correspondents.bodies.get(digest);
+  }
+
+  @Override
+  public void renewEcho(String island) {
+    correspondents.change(island).owesAck = true;
   }
 
   @Override
@@ -248,6 +271,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       public boolean canReach(String party) {
         Link link = linkTo(party, Channel.CONTROL);
         return link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0;
+      }
+
+      @Override
+      public boolean isOutOfReach(String neighbour) {
+        return running != null && running.link.isOutOfReach(neighbour);
       }
 
       @Override

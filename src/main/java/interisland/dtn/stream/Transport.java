@@ -1,12 +1,15 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Sha256;
 import interisland.federation.plan.Routes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between islands: authenticated, encrypted, and delivered exactly once and in order on
@@ -15,6 +18,7 @@ import java.util.SortedMap;
 public interface Transport {
   int MAX_MESSAGE_BYTES = 1 << 20;
   int MAX_HEAD_BYTES = 512;
+  int MAX_PULSE_BYTES = 1024;
 
   /** A command delivers messages until they come to this. A byte counts as 1. */
   int WORK_A_COMMAND = 32 << 10;
@@ -83,6 +87,21 @@ public interface Transport {
   }
 
   /**
+   * Queues a <em>pulse</em>: a short message that the next one makes worthless. It may be lost,
+   * holds up nothing, and is not acknowledged. It is read once, in its place among the channel's
+   * messages, or not at all. Only while a command is applied.
+   */
+  default void pulse(String to, Channel channel, byte[] message) {
+    send(to, channel, message);
+  }
+
+  /**
+   * Sends that island our time soon, so that its next {@link #echo} rests on a new round trip. Only
+   * while a command is applied.
+   */
+  default void renewEcho(String island) {}
+
+  /**
    * The neighbour through which messages would leave, if there is {@link #room} but for what
    * several islands share. Islands with the same way gain from being written to together.
    */
@@ -145,5 +164,21 @@ public interface Transport {
   /** The neighbours that do not answer on their links. It is replicated. */
   default Set<String> silent() {
     return Set.of();
+  }
+
+  /** Names a body that was sent with heads. */
+  static byte[] digest(byte[] body) {
+    return Arrays.copyOf(Sha256.of(body), 20);
+  }
+
+  /**
+   * Whether such a body is still kept for some island, so that a command need not bring it again.
+   */
+  default boolean keepsBody(byte[] digest) {
+    return false;
+  }
+
+  default byte @Nullable [] keptBody(byte[] digest) {
+    return null;
   }
 }
