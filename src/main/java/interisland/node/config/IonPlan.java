@@ -30,6 +30,12 @@ final class IonPlan {
   /** The starts of a hypothetical contact and of a registration, neither of which is kept. */
   private static final Set<String> LEFT_OUT = Set.of("0", "-1");
 
+  /** What ION takes a stop of -1 for: 19 January 2038. */
+  private static final long END_OF_TIME_MS = Integer.MAX_VALUE * 1000L;
+
+  private static final long MAX_NODE = 0xffff_ffffL;
+  private static final String OTHER_COMMAND = "a command that changes no contact or range";
+
   /** A contact with its bytes a second, or a range with its seconds. */
   private record Span(int line, long start, long end, long value) {}
 
@@ -39,6 +45,7 @@ final class IonPlan {
   private final Map<Pair, NavigableMap<Long, Span>> contacts = new LinkedHashMap<>();
   private final Map<Pair, NavigableMap<Long, Span>> ranges = new LinkedHashMap<>();
   private final List<String> warnings = new ArrayList<>();
+  private final Map<String, List<Integer>> leftOut = new LinkedHashMap<>();
   private PlanFile.Context context;
 
   private IonPlan(Path file, PlanFile.Context context) {
@@ -62,27 +69,58 @@ final class IonPlan {
     List<Contact> all = new ArrayList<>();
     plan.contacts.forEach(
         (pair, spans) -> spans.values().forEach(contact -> plan.join(pair, contact, all)));
+    plan.leftOut.forEach(plan::warnOfLeftOut);
     return new PlanFile("ION", all, plan.warnings);
   }
 
-  /** Real files mix in other commands, and those of other programs. */
+  /**
+   * As in ION, only a command's first letter counts. Real files mix in other programs' commands.
+   */
   private void command(int line, List<String> words) {
-    if (words.size() == 2 && words.getFirst().equals("@")) {
-      if (words.getLast().equals("0")) {
+    if (words.getFirst().isEmpty()) {
+      return;
+    }
+    char letter = words.getFirst().charAt(0);
+    String subject = words.size() < 2 ? "" : words.get(1);
+    if (letter == '@') {
+      require(words.size() == 2, "@ TIME");
+      if (subject.equals("0")) {
         throw new IllegalArgumentException(
             "'@ 0' means the moment of loading, on which parties would disagree; give a date");
       }
-      context = new PlanFile.Context(context.parties(), time(words.getLast()));
-    } else if (words.size() >= 2
-        && (words.get(1).equals("contact") || words.get(1).equals("range"))) {
-      boolean isContact = words.get(1).equals("contact");
-      switch (words.getFirst()) {
-        case "a" -> add(line, words, isContact);
-        case "d" -> delete(words, isContact ? contacts : ranges);
-        case "c" -> change(words, isContact);
-        default -> {}
+      context = new PlanFile.Context(context.parties(), time(subject));
+    } else if (subject.equals("contact") || subject.equals("range")) {
+      boolean isContact = subject.equals("contact");
+      switch (letter) {
+        case 'a' -> add(line, words, isContact);
+        case 'd' -> delete(words, isContact ? contacts : ranges);
+        case 'c' -> change(line, words, isContact);
+        case 'i', 'l', 'b' -> leaveOut(line, OTHER_COMMAND);
+        default ->
+            throw new IllegalArgumentException(
+                "'" + words.getFirst() + "' is no command for a " + subject);
+      }
+    } else if (letter == 'a' && words.size() > 2 && words.get(2).matches("\\+\\d+|\\d+/.*:\\d+")) {
+      throw new IllegalArgumentException("'" + subject + "' is neither 'contact' nor 'range'");
+    } else {
+      leaveOut(line, OTHER_COMMAND);
+    }
+  }
+
+  /** Whether a line is about two parties. If not, it is noted as left out. */
+  private boolean joinsParties(int line, Pair pair) {
+    if (pair.from() == pair.to()) {
+      leaveOut(line, "a loopback or a registration");
+      return false;
+    }
+    for (long node : List.of(pair.from(), pair.to())) {
+      if (!context.has(node)) {
+        String name = (node >>> 32 == 0 ? "" : (node >>> 32) + ".") + (node & MAX_NODE);
+        leaveOut(line, "node " + name + " is no party of the federation, so its contact or range");
+        return false;
       }
     }
+    return true;
   }
 
   private void add(int line, List<String> words, boolean isContact) {
@@ -91,21 +129,22 @@ final class IonPlan {
         isContact
             ? "a contact START STOP FROM TO BYTES_PER_SECOND [CONFIDENCE]"
             : "a range START STOP FROM TO SECONDS");
-    Pair pair = new Pair(number(words.get(4)), number(words.get(5)));
-    if (pair.from() == pair.to() || words.get(2).equals("-1")) {
-      return; // a loopback, or a node's registration
+    Pair pair = pair(words, 4);
+    if (!joinsParties(line, pair)) {
+      return;
     }
-    if (isContact && words.get(3).equals("0")) {
+    if (isContact && (LEFT_OUT.contains(words.get(2)) || words.get(3).equals("0"))) {
       warn(line, "a hypothetical contact is left out");
       return;
     }
-    Span span = new Span(line, time(words.get(2)), time(words.get(3)), number(words.get(6)));
+    long end = words.get(3).equals("-1") ? END_OF_TIME_MS : time(words.get(3));
+    Span span = new Span(line, time(words.get(2)), end, number(words.get(6)));
     if (span.end() <= span.start()) {
       warn(line, "a " + words.get(1) + " that ends before it starts is left out");
       return;
     }
-    if (isContact) {
-      var _ = List.of(context.name(pair.from()), context.name(pair.to()));
+    if (words.size() == 8 && !words.get(7).matches("1(\\.0*)?")) {
+      warn(line, "this contact counts as certain, whatever its confidence");
     }
     NavigableMap<Long, Span> spans =
         (isContact ? contacts : ranges).computeIfAbsent(pair, _ -> new TreeMap<>());
@@ -119,8 +158,7 @@ final class IonPlan {
 
   private void delete(List<String> words, Map<Pair, NavigableMap<Long, Span>> table) {
     require(words.size() == 5, "d " + words.get(1) + " START FROM TO");
-    NavigableMap<Long, Span> spans =
-        table.getOrDefault(new Pair(number(words.get(3)), number(words.get(4))), new TreeMap<>());
+    NavigableMap<Long, Span> spans = table.getOrDefault(pair(words, 3), new TreeMap<>());
     if (words.get(2).equals("*")) {
       spans.clear();
     } else if (!LEFT_OUT.contains(words.get(2))) {
@@ -128,17 +166,17 @@ final class IonPlan {
     }
   }
 
-  private void change(List<String> words, boolean isContact) {
+  private void change(int line, List<String> words, boolean isContact) {
     require(
         isContact && (words.size() == 6 || words.size() == 7),
         "c contact START FROM TO BYTES_PER_SECOND [CONFIDENCE]");
-    if (LEFT_OUT.contains(words.get(2))) {
+    if (!joinsParties(line, pair(words, 3)) || LEFT_OUT.contains(words.get(2))) {
       return;
     }
     long rate = number(words.get(5));
     Span changed =
         contacts
-            .getOrDefault(new Pair(number(words.get(3)), number(words.get(4))), new TreeMap<>())
+            .getOrDefault(pair(words, 3), new TreeMap<>())
             .computeIfPresent(
                 time(words.get(2)), (_, old) -> new Span(old.line(), old.start(), old.end(), rate));
     if (changed == null) {
@@ -211,6 +249,23 @@ final class IonPlan {
     }
   }
 
+  private static Pair pair(List<String> words, int at) {
+    return new Pair(node(words.get(at)), node(words.get(at + 1)));
+  }
+
+  /** A number, or ALLOCATOR.NODE as in RFC 9758, whose allocator is the number's upper half. */
+  private static long node(String text) {
+    int dot = text.indexOf('.');
+    try {
+      return dot < 0
+          ? Long.parseUnsignedLong(text)
+          : (long) Integer.parseUnsignedInt(text.substring(0, dot)) << 32
+              | Integer.toUnsignedLong(Integer.parseUnsignedInt(text.substring(dot + 1)));
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("'" + text + "' is neither NODE nor ALLOCATOR.NODE", e);
+    }
+  }
+
   private static long number(String text) {
     if (!text.matches("[0-9]{1,11}")) {
       throw new IllegalArgumentException("'" + text + "' is not a whole number of up to 11 digits");
@@ -222,6 +277,19 @@ final class IonPlan {
     if (!fits) {
       throw new IllegalArgumentException("the form is: " + form);
     }
+  }
+
+  private void leaveOut(int line, String what) {
+    leftOut.computeIfAbsent(what, _ -> new ArrayList<>()).add(line);
+  }
+
+  /** A mission's plan may have thousands of such lines, so each kind gets one warning. */
+  private void warnOfLeftOut(String what, List<Integer> lines) {
+    String more =
+        lines.size() == 1
+            ? ""
+            : ", and %d more up to line %d".formatted(lines.size() - 1, lines.getLast());
+    warn(lines.getFirst(), what + " is left out" + more);
   }
 
   private void warn(int line, String text) {

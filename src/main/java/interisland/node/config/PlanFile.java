@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record PlanFile(String format, List<Contact> contacts, List<String> warnings) {
   private static final Pattern ION_CONTACT =
       Pattern.compile(
-          "^\\h*a\\h+(contact|range)\\h+[-+0-9]", Pattern.MULTILINE | Pattern.CASE_INSENSITIVE);
+          "^\\h*a\\w*\\h+(contact|range)\\h+[-+0-9]", Pattern.MULTILINE | Pattern.CASE_INSENSITIVE);
 
   /**
    * What a plan is read against.
@@ -30,6 +30,10 @@ public record PlanFile(String format, List<Contact> contacts, List<String> warni
    * @param startMs what relative times count from
    */
   public record Context(@Nullable List<Party> parties, @Nullable Long startMs) {
+    boolean has(long number) {
+      return parties == null || parties.stream().anyMatch(party -> party.number() == number);
+    }
+
     String name(long number) {
       if (parties == null) {
         return Long.toString(number);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Refusal;
+import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,9 +61,11 @@ class PlanFileTest {
             contact("2", "1", 0, 1800, 8000, 1320),
             contact("2", "1", 1800, 3600, 8000, 1300));
     assertThat(plan.warnings())
-        .singleElement()
-        .asString()
-        .contains("host1.txt:9: this contact has no range");
+        .map(warning -> warning.substring(warning.indexOf("host1.txt:")))
+        .containsExactly(
+            "host1.txt:9: this contact has no range, and is left out",
+            "host1.txt:2: a command that changes no contact or range is left out, and 2 more up to line 14",
+            "host1.txt:4: a loopback or a registration is left out, and 1 more up to line 5");
     assertThat(PlanFile.isForeign(folder.resolve("host1.txt"))).isTrue();
     assertThat(
             read(
@@ -71,6 +74,42 @@ class PlanFileTest {
                     new PlanFile.Context(null, null))
                 .contacts())
         .isEqualTo(plan.contacts());
+  }
+
+  @Test
+  void aMissionsPlanIsReadAsIonReadsIt() throws IOException {
+    List<Party> parties =
+        List.of(
+            new Party("a", 1, Party.Kind.AGENT, List.of(), List.of()),
+            new Party("b", 2, Party.Kind.AGENT, List.of(), List.of()));
+    String text =
+        """
+        add contact +0 +60 1 0.2 1000
+        add contact +100 +160 1 2 1000
+        delete contact +100 1 2
+        a contact +0 +60 2 977000.1 1000
+        change contact +0 2 977000.1 5
+        a contact +200 -1 1 2 1000 0.5
+        add range +0 +300 1 2 7
+        """;
+    PlanFile plan = read("a.txt", text, new PlanFile.Context(parties, START));
+    assertThat(PlanFile.isForeign(folder.resolve("a.txt"))).isTrue();
+    assertThat(plan.contacts())
+        .containsExactly(contact("a", "b", 0, 60, 8000, 7), contact("a", "b", 200, 300, 8000, 7));
+    assertThat(plan.warnings())
+        .satisfiesExactly(
+            first -> assertThat(first).contains(":6: this contact counts as certain"),
+            second -> assertThat(second).contains(":6: part of this contact has no range"),
+            third -> assertThat(third).contains(":4: node 977000.1 is no party", "1 more"));
+  }
+
+  @Test
+  void aMisspeltLineIsRefused() {
+    for (String line :
+        List.of(
+            "a contcat +0 +9 1 2 5", "q contact +0 +9 1 2 5", "a contact +0 +9 1.2.3 2 5", "@")) {
+      assertThatThrownBy(() -> read("a.rc", ION + line, NUMBERS)).hasMessageContaining("a.rc:15: ");
+    }
   }
 
   @Test
