@@ -3,6 +3,7 @@ package interisland.dtn.bundle;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import java.util.OptionalLong;
 
 /** A block after the primary one: the payload or an extension. */
 public record Block(long type, long number, long flags, Crc crc, byte[] data) {
@@ -38,16 +39,16 @@ public record Block(long type, long number, long flags, Crc crc, byte[] data) {
 
   static Block read(ByteReader in, byte[] bytes) {
     int start = in.position();
-    long items = Items.read(in, Items.ARRAY);
+    OptionalLong items = Items.blockLength(in);
     long type = Items.number(in);
     long number = Items.number(in);
     long flags = Items.number(in);
     Crc crc = Crc.ofType(Items.number(in));
-    if (items != FIXED_ITEMS + crc.items()) {
-      throw new MalformedException("a block has " + items + " items");
+    if (items.isPresent() && items.getAsLong() != FIXED_ITEMS + crc.items()) {
+      throw new MalformedException("a block has " + items.getAsLong() + " items");
     }
     byte[] data = Items.content(in, Items.read(in, Items.BYTES));
-    crc.check(in, bytes, start);
+    crc.check(in, bytes, start, items.isEmpty());
     return new Block(type, number, flags, crc, data);
   }
 }

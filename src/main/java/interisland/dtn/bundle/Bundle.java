@@ -14,8 +14,6 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
   public static final int MAX_OVERHEAD_BYTES = 72;
 
   private static final int MAX_EXTENSIONS = 32;
-  private static final int OPEN = 0x9f;
-  private static final int CLOSE = 0xff;
 
   /**
    * The smallest bundle that is checked throughout: no extensions and no reports.
@@ -51,9 +49,9 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
   }
 
   public byte[] encode() {
-    var out = new ByteWriter().u8(OPEN).raw(primary.encode());
+    var out = new ByteWriter().u8(Items.OPEN).raw(primary.encode());
     extensions.forEach(block -> out.raw(block.encode()));
-    return out.raw(payloadBlock.encode()).u8(CLOSE).toBytes();
+    return out.raw(payloadBlock.encode()).u8(Items.CLOSE).toBytes();
   }
 
   /**
@@ -62,7 +60,7 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
    */
   public static Bundle decode(byte[] bytes) {
     var in = new ByteReader(bytes);
-    if (in.u8() != OPEN) {
+    if (in.u8() != Items.OPEN) {
       throw new MalformedException("not a version 7 bundle");
     }
     Primary primary = Primary.read(in, bytes);
@@ -77,12 +75,35 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
         extensions.add(block);
       }
     }
-    if (in.u8() != CLOSE || in.remaining() > 0) {
+    if (in.u8() != Items.CLOSE || !isPadding(in)) {
       throw new MalformedException("the bundle does not end after its payload");
     }
     var bundle = new Bundle(primary, List.copyOf(extensions), block);
     bundle.validate();
     return bundle;
+  }
+
+  /** Whether a datagram is meant as a bundle, and is not a keepalive or a stray. */
+  public static boolean begins(byte[] datagram) {
+    return datagram.length > 0 && Byte.toUnsignedInt(datagram[0]) == Items.OPEN;
+  }
+
+  /** Whether its lifetime is over at this time. Its age block tells, if its source has no clock. */
+  public boolean isExpired(long unixMs) {
+    long now = unixMs - Primary.DTN_EPOCH_MS;
+    long created = primary.creationTime();
+    long ageMs =
+        created == 0 ? statedAgeMs().orElse(0L) : created > 0 && created < now ? now - created : 0;
+    return Long.compareUnsigned(ageMs, primary.lifetimeMs()) > 0;
+  }
+
+  private static boolean isPadding(ByteReader in) {
+    while (in.remaining() > 0) {
+      if (in.u8() != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Fragments with at most this much payload each; itself if it fits or may not be split. */
@@ -115,10 +136,27 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
     if (primary.crc() == Crc.NONE && extension(Block.INTEGRITY).isEmpty()) {
       throw new MalformedException("nothing protects the primary block");
     }
+    extension(Block.HOP_COUNT).ifPresent(Bundle::checkHops);
     long offset = primary.fragmentOffset();
+    if (primary.creationTime() == 0 && offset == 0 && statedAgeMs().isEmpty()) {
+      throw new MalformedException("it has neither a creation time nor an age");
+    }
     long total = primary.totalLength();
     if (primary.isFragment() && (offset < 0 || total < 0 || offset > total - payload().length)) {
       throw new MalformedException("a fragment lies outside its payload");
+    }
+  }
+
+  private Optional<Long> statedAgeMs() {
+    return extension(Block.AGE).map(block -> Items.number(new ByteReader(block.data())));
+  }
+
+  private static void checkHops(Block block) {
+    ByteReader in = new ByteReader(block.data());
+    Items.expectPair(in);
+    long limit = Items.number(in);
+    if (Long.compareUnsigned(Items.number(in), limit) > 0) {
+      throw new MalformedException("it has passed its limit of " + limit + " hops");
     }
   }
 }

@@ -44,30 +44,43 @@ public enum Crc {
     }
     byte[] bytes = Items.write(block, Items.BYTES, width).raw(new byte[width]).toBytes();
     return ByteBuffer.wrap(bytes)
-        .put(bytes.length - width, compute(bytes, 0, bytes.length))
+        .put(bytes.length - width, compute(bytes, 0, bytes.length - width, bytes.length))
         .array();
   }
 
-  /** Reads the field and checks it against the block as it was received. */
-  void check(ByteReader in, byte[] bytes, int blockStart) {
+  /**
+   * Reads the rest of a block, and checks the field against the block as it was received.
+   *
+   * @param indefinite whether the block's array has a closing byte, which the CRC covers too
+   */
+  void check(ByteReader in, byte[] bytes, int blockStart, boolean indefinite) {
+    if (this != NONE && Items.read(in, Items.BYTES) != width) {
+      throw new MalformedException("a block's CRC is wrong");
+    }
+    int fieldStart = in.position();
+    byte[] field = in.raw(width);
+    if (indefinite && in.u8() != Items.CLOSE) {
+      throw new MalformedException("a block has too many items");
+    }
     if (this != NONE
-        && (Items.read(in, Items.BYTES) != width
-            || !Arrays.equals(in.raw(width), compute(bytes, blockStart, in.position())))) {
+        && !Arrays.equals(field, compute(bytes, blockStart, fieldStart, in.position()))) {
       throw new MalformedException("a block's CRC is wrong");
     }
   }
 
-  /** The CRC of a block, with the field at its end taken as zero. */
-  private byte[] compute(byte[] bytes, int start, int end) {
+  /** The CRC of a block, with its own field taken as zero. */
+  private byte[] compute(byte[] bytes, int start, int fieldStart, int end) {
+    int fieldEnd = fieldStart + width;
     if (this == CRC32C) {
       var crc = new java.util.zip.CRC32C();
-      crc.update(bytes, start, end - start - width);
+      crc.update(bytes, start, fieldStart - start);
       crc.update(new byte[width]);
+      crc.update(bytes, fieldEnd, end - fieldEnd);
       return ByteBuffer.allocate(width).putInt((int) crc.getValue()).array();
     }
     int crc = 0xffff;
     for (int at = start; at < end; at++) {
-      crc = (crc >>> 8) ^ X25[(crc ^ (at < end - width ? bytes[at] : 0)) & 0xff];
+      crc = (crc >>> 8) ^ X25[(crc ^ (at < fieldStart || at >= fieldEnd ? bytes[at] : 0)) & 0xff];
     }
     return ByteBuffer.allocate(width).putShort((short) ~crc).array();
   }

@@ -3,6 +3,7 @@ package interisland.dtn.bundle;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import java.util.OptionalLong;
 
 /** The part of CBOR that bundles use. Writes the shortest form. Numbers are unsigned 64-bit. */
 final class Items {
@@ -10,6 +11,11 @@ final class Items {
   static final int BYTES = 2;
   static final int TEXT = 3;
   static final int ARRAY = 4;
+
+  /** Opens an array of indefinite length. */
+  static final int OPEN = 0x9f;
+
+  static final int CLOSE = 0xff;
 
   private static final int MAJOR_SHIFT = 5;
   private static final int ONE_BYTE = 24;
@@ -62,6 +68,12 @@ final class Items {
 
   static long number(ByteReader in) {
     return read(in, UNSIGNED);
+  }
+
+  /** The length of the array that is a block. Empty if it ends with {@link #CLOSE} instead. */
+  static OptionalLong blockLength(ByteReader in) {
+    int head = in.u8();
+    return head == OPEN ? OptionalLong.empty() : OptionalLong.of(value(in, head, ARRAY));
   }
 
   static void expectPair(ByteReader in) {

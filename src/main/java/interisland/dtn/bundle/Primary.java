@@ -3,6 +3,7 @@ package interisland.dtn.bundle;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import java.util.OptionalLong;
 
 /**
  * A bundle's primary block. Source, creation time and sequence identify the bundle, and must never
@@ -24,6 +25,7 @@ public record Primary(
     long fragmentOffset,
     long totalLength) {
   public static final long FRAGMENT = 0x01;
+  public static final long ADMINISTRATIVE = 0x02;
   public static final long DO_NOT_FRAGMENT = 0x04;
 
   /** The Unix time, in milliseconds, at which DTN time starts. */
@@ -34,6 +36,11 @@ public record Primary(
 
   public boolean isFragment() {
     return (flags & FRAGMENT) != 0;
+  }
+
+  /** Whether the payload is a record for the bundle agent, such as a status report. */
+  public boolean isAdministrative() {
+    return (flags & ADMINISTRATIVE) != 0;
   }
 
   Primary fragment(long offset, long total) {
@@ -80,14 +87,14 @@ public record Primary(
 
   static Primary read(ByteReader in, byte[] bytes) {
     int start = in.position();
-    long items = Items.read(in, Items.ARRAY);
+    OptionalLong items = Items.blockLength(in);
     if (Items.number(in) != VERSION) {
       throw new MalformedException("not a version 7 bundle");
     }
     long flags = Items.number(in);
     Crc crc = Crc.ofType(Items.number(in));
-    if (items != items(flags, crc)) {
-      throw new MalformedException("the primary block has " + items + " items");
+    if (items.isPresent() && items.getAsLong() != items(flags, crc)) {
+      throw new MalformedException("the primary block has " + items.getAsLong() + " items");
     }
     Endpoint destination = Endpoint.read(in);
     Endpoint source = Endpoint.read(in);
@@ -98,7 +105,7 @@ public record Primary(
     long lifetime = Items.number(in);
     long offset = (flags & FRAGMENT) == 0 ? 0 : Items.number(in);
     long total = (flags & FRAGMENT) == 0 ? 0 : Items.number(in);
-    crc.check(in, bytes, start);
+    crc.check(in, bytes, start, items.isEmpty());
     return new Primary(
         flags, crc, destination, source, reportTo, creationTime, sequence, lifetime, offset, total);
   }

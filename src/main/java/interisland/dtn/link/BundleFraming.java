@@ -43,7 +43,11 @@ final class BundleFraming {
   private static final AlarmKind ALARM = AlarmKind.BAD_BUNDLES;
   private static final long ALARM_MS = 600_000;
 
+  /** Fewer may be damage on the way, which repair makes up for. */
+  private static final int DELETED_FOR_ALARM = 3;
+
   private final FadingAlarms alarms;
+  private final Lifetimes lifetimes = new Lifetimes();
   private final VersionAlarms versions;
   private final Reassembler fragments = new Reassembler();
   private final Consumer<Doubt> doubts;
@@ -52,6 +56,8 @@ final class BundleFraming {
   private final Map<Frame, Creation> repeated = new WeakHashMap<>();
 
   private int sequence;
+  private long deleted;
+  private long deletedAt;
 
   BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
     this.doubts = doubts;
@@ -88,14 +94,21 @@ final class BundleFraming {
     Optional<Bundle> whole;
     try {
       whole = fragments.accept(Bundle.decode(datagram));
-    } catch (MalformedException _) {
-      return Optional.empty(); // keepalives, and damage on the way, which repair makes up for
+    } catch (MalformedException e) {
+      if (Bundle.begins(datagram)) {
+        deleted(String.valueOf(e.getMessage()), now);
+      }
+      return Optional.empty();
     }
-    long service = whole.map(bundle -> bundle.destination().service()).orElse(0L);
-    if (whole.isEmpty() || (service != SERVICE && service != SPARE_SERVICE)) {
+    if (whole.isEmpty() || whole.get().primary().isAdministrative()) {
       return Optional.empty();
     }
     Bundle bundle = whole.get();
+    long service = bundle.destination().service();
+    if (service != SERVICE && service != SPARE_SERVICE) {
+      deleted("it is for " + bundle.destination(), now);
+      return Optional.empty();
+    }
     String from = topology.name(bundle.source().node()).orElse(null);
     if (from == null) {
       doubts.accept(
@@ -119,6 +132,13 @@ final class BundleFraming {
               fails));
       return Optional.empty();
     }
+    if (topology.name(bundle.destination().node()).filter(topology.self()::equals).isEmpty()) {
+      deleted("it is for " + bundle.destination(), now);
+      return Optional.empty();
+    }
+    if (lifetimes.isOver(from, bundle, now)) {
+      return Optional.empty();
+    }
     try {
       byte[] body = Arrays.copyOf(payload, length);
       int version = Frame.version(body);
@@ -128,6 +148,14 @@ final class BundleFraming {
     } catch (MalformedException e) {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();
+    }
+  }
+
+  private void deleted(String cause, long now) {
+    deleted = Math.abs(now - deletedAt) > ALARM_MS ? 1 : deleted + 1;
+    deletedAt = now;
+    if (deleted >= DELETED_FOR_ALARM) {
+      complain("deleted", deleted + " bundles were deleted on arrival. The last: " + cause, now);
     }
   }
 

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,44 @@ class BundleTest {
     assertThat(Bundle.decode(flagged.apply(0)).extensions()).hasSize(1);
     assertThat(Bundle.decode(flagged.apply(0x10)).extensions()).isEmpty();
     assertThatThrownBy(() -> Bundle.decode(flagged.apply(0x14))).hasMessageContaining("required");
+  }
+
+  @Test
+  void paddingAndBlocksOfIndefiniteLengthAreRead() {
+    assertThat(Bundle.decode(Arrays.copyOf(PLAIN, PLAIN.length + 4)).encode()).isEqualTo(PLAIN);
+    byte[] block = hex("9f0101000241074400000000ff");
+    var crc = new CRC32C();
+    crc.update(block);
+    ByteBuffer.wrap(block).putInt(block.length - 5, (int) crc.getValue());
+    var bundle = new ByteWriter().u8(0x9f).raw(ours(PLAIN).primary().encode()).raw(block).u8(0xff);
+    assertThat(Bundle.decode(bundle.toBytes()).payload()).containsExactly(7);
+    assertThatThrownBy(() -> Bundle.decode(bundle.u8(0).u8(1).toBytes()))
+        .hasMessageContaining("does not end");
+  }
+
+  @Test
+  void aBundlePastItsHopLimitIsRefused() {
+    Bundle base = ours(PLAIN);
+    var hops = new Block(Block.HOP_COUNT, 2, 0, Crc.NONE, hex("820304"));
+    byte[] bytes = new Bundle(base.primary(), List.of(hops), base.payloadBlock()).encode();
+    assertThatThrownBy(() -> Bundle.decode(bytes)).hasMessageContaining("limit of 3 hops");
+  }
+
+  @Test
+  void aBundleWithNoTimeGoesByItsAgeBlock() {
+    Endpoint node = Endpoint.ipn(1, 1);
+    var timeless = new Primary(0, Crc.CRC16, node, node, Endpoint.NONE, 0, 0, 5, 0, 0);
+    Block payload = ours(PLAIN).payloadBlock();
+    IntFunction<Bundle> aged =
+        ms ->
+            new Bundle(
+                timeless,
+                List.of(new Block(Block.AGE, 2, 0, Crc.NONE, new byte[] {(byte) ms})),
+                payload);
+    assertThat(Bundle.decode(aged.apply(5).encode()).isExpired(Long.MAX_VALUE)).isFalse();
+    assertThat(Bundle.decode(aged.apply(6).encode()).isExpired(0)).isTrue();
+    assertThatThrownBy(() -> Bundle.decode(new Bundle(timeless, List.of(), payload).encode()))
+        .hasMessageContaining("nor an age");
   }
 
   @Test

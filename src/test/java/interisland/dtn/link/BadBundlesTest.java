@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.bundle.Endpoint;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Routes;
 import interisland.federation.trust.CheapCurves;
 import interisland.federation.trust.Keyring;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
-/** A bundle under a key that a gateway has yet to read in its log. */
+/** Bundles that a link does not take, and the alarms that they raise. */
 class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
   private static final long NOW = 1_800_000_000_000L;
 
@@ -49,6 +53,46 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
     scheduler.runFor(100);
 
     assertThat(alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("bad-bundles");
+  }
+
+  @Test
+  void bundlesThatCannotBeReadRaiseOneWithTheReason() {
+    byte[] damaged = probe(NOW);
+    damaged[damaged.length - 2] ^= 1;
+    for (byte[] datagram : List.of(damaged, damaged, new byte[4], new byte[0])) {
+      assertThat(link.receive(datagram)).isEmpty();
+    }
+    assertThat(alarms.active()).isEmpty();
+
+    assertThat(link.receive(damaged)).isEmpty();
+    assertThat(alarms.active()).singleElement().asString().contains("3 bundles", "CRC is wrong");
+  }
+
+  @Test
+  void aBundleForAnotherNodeIsNotDelivered() {
+    byte[] payload = Bundle.decode(probe(NOW)).payload();
+    LongFunction<byte[]> to =
+        node -> Bundle.of(Endpoint.ipn(1, 1), Endpoint.ipn(node, 1), NOW, 0, 9, payload).encode();
+    assertThat(link.receive(to.apply(77))).isEmpty();
+    assertThat(link.receive(to.apply(2))).contains("earth");
+  }
+
+  @Test
+  void anExpiredBundleIsDeletedButAWrongClockCutsNoLink() {
+    Topology mars = topology("mars", "old");
+    var framing = new BundleFraming(alarms, new SplittableRandom(1), _ -> {});
+    byte[] old = probe(NOW - Duration.ofDays(46).toMillis());
+    long later = NOW + Lifetimes.WRONG_CLOCK_AFTER_MS;
+    assertThat(framing.open(mars, old, NOW)).isEmpty();
+    assertThat(framing.open(mars, old, later)).isPresent();
+    assertThat(framing.open(mars, probe(NOW), later)).isPresent();
+    assertThat(framing.open(mars, old, later)).isEmpty();
+  }
+
+  private static byte[] probe(long createdAt) {
+    Topology earth = topology("earth", "old");
+    return new BundleFraming(new Alarms(), new SplittableRandom(1), _ -> {})
+        .wrap(earth, earth.keyring(), "mars", new Frame.Probe(false), createdAt);
   }
 
   private void receiveUnder(String key) {
