@@ -12,6 +12,7 @@ public record Block(long type, long number, long flags, Crc crc, byte[] data) {
   public static final long AGE = 7;
   public static final long HOP_COUNT = 10;
   public static final long INTEGRITY = 11;
+  public static final long CLASS_OF_SERVICE = 193;
 
   public static final long IN_EVERY_FRAGMENT = 0x01;
   public static final long DELETE_BUNDLE_IF_UNKNOWN = 0x04;

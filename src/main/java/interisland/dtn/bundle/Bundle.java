@@ -14,6 +14,7 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
   public static final int MAX_OVERHEAD_BYTES = 72;
 
   private static final int MAX_EXTENSIONS = 32;
+  private static final int EXPEDITED = 2;
 
   /**
    * The smallest bundle that is checked throughout: no extensions and no reports.
@@ -34,6 +35,21 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
             0, Crc.CRC16, destination, source, Endpoint.NONE, created, sequence, lifetimeMs, 0, 0),
         List.of(),
         new Block(Block.PAYLOAD, 1, 0, Crc.CRC32C, payload));
+  }
+
+  /** This bundle with ION's block for the highest class of service, which other agents pass on. */
+  public Bundle expedited() {
+    ByteWriter data = Items.write(new ByteWriter(), Items.ARRAY, 4);
+    Items.writeNumbers(data, 0, EXPEDITED, 0, 0); // flags, class, ordinal, label
+    List<Block> blocks = new ArrayList<>(extensions);
+    blocks.add(
+        new Block(
+            Block.CLASS_OF_SERVICE,
+            extensions.stream().mapToLong(Block::number).max().orElse(1) + 1,
+            Block.IN_EVERY_FRAGMENT,
+            Crc.NONE,
+            data.toBytes()));
+    return new Bundle(primary, List.copyOf(blocks), payloadBlock);
   }
 
   public Endpoint source() {

@@ -99,6 +99,15 @@ sealed interface Frame {
   /** Asks for the {@link News} again. */
   record Query() implements Frame {}
 
+  /** Whether an agent should pass it on ahead of bulk. */
+  default boolean isUrgent() {
+    return switch (this) {
+      case Source source -> Packet.read(source.packet()).priority() < Packet.BULK_PRIORITY;
+      case Once once -> once.source().isUrgent();
+      default -> true;
+    };
+  }
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter();
     switch (this) {

@@ -19,6 +19,8 @@ final class HopReceiver {
   private static final long REPORT_REAL_MS = 25;
   private static final long MAX_REPORT_PAUSE_MS = 200;
 
+  private static final long QUEUED_REPORT_MS = 1000;
+
   /** Reports take at most one part in so many of a thin return link. */
   private static final int REPORT_SHARE = 3;
 
@@ -84,6 +86,27 @@ final class HopReceiver {
    * neighbours find it silent, and take another way if they have one.
    */
   @Nullable Frame next(Window window, Timing timing, long now) {
+    Frame report = timing.isQueued() ? queuedReport(timing, now) : report(window, timing, now);
+    if (report == null && probed) {
+      probed = false;
+      return new Frame.Probe(true);
+    }
+    return report;
+  }
+
+  /** A queue loses no report, so none is repeated. */
+  private Frame.@Nullable Report queuedReport(Timing timing, long now) {
+    interval = Math.max(QUEUED_REPORT_MS, timing.clock().during(REPORT_REAL_MS));
+    loneInterval = interval;
+    for (InboundSession session : sessions.values()) {
+      if (session.singleReportDue(now, interval) && (session.hasNews() || !full.getAsBoolean())) {
+        return session.report(now, false);
+      }
+    }
+    return null;
+  }
+
+  private Frame.@Nullable Report report(Window window, Timing timing, long now) {
     interval =
         Math.max(
             Math.max(
@@ -103,10 +126,6 @@ final class HopReceiver {
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
         return report;
       }
-    }
-    if (probed) {
-      probed = false;
-      return new Frame.Probe(true);
     }
     return null;
   }

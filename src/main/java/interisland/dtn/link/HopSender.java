@@ -78,6 +78,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private final OutboundSession pulses;
 
   private final Copies copies;
+  private final QueuedHop queue = new QueuedHop();
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
   private @Nullable OutboundSession inherited;
@@ -149,6 +150,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
+    queue.prepare(sessions.values(), silent, timing, now);
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
     boolean unanswered = false;
@@ -193,17 +195,26 @@ final class HopSender implements OutboundSession.Outcomes {
     schedule.passTime(window, now, timing.clock().speed());
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
-    if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
+    if (silent
+        && Math.abs(now - probedAt)
+            >= Math.max(probePause(window, timing), queue.probePauseMs(timing, now))) {
       probedAt = now;
+      queue.probeSent();
       return hold(timing, now) == Backlog.Hold.INVITED
           ? new Frame.Invitation()
           : new Frame.Probe(false);
+    }
+    if (timing.isQueued() && queue.isSpent()) {
+      return null;
     }
     if (silent) {
       Frame notice = notice(window, timing, now);
       if (notice != null || shortHop) {
         return notice;
       }
+    }
+    if (timing.isQueued()) {
+      return queue.admits(isUrgent(), timing, now) ? source(window, timing, now) : null;
     }
     Frame copy = copies.next();
     if (copy != null) {
@@ -316,12 +327,15 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** Mission time until a copy or {@link #spare} repair may be due. */
   double waitMs(Window window, Timing timing) {
+    if (timing.isQueued()) {
+      return lanes.isEmpty() || silent ? Double.POSITIVE_INFINITY : 0;
+    }
     double spare = takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
     return silent && timing.isShort() ? spare : Math.min(spare, copies.waitMs());
   }
 
   private boolean takesSpare(Window window, Timing timing) {
-    return !timing.isShort() && window.to().equals(neighbour);
+    return !timing.isShort() && !timing.isQueued() && window.to().equals(neighbour);
   }
 
   Stream<Span> spans() {
@@ -382,6 +396,11 @@ final class HopSender implements OutboundSession.Outcomes {
 
   boolean isSilent() {
     return silent;
+  }
+
+  /** Replies may never end, so only a turn of them counts. */
+  private boolean isUrgent() {
+    return isAwaited() && (replyRun < TURN || lanes.getFirst().priority() < Packet.REPLY_PRIORITY);
   }
 
   private boolean isAwaited() {
@@ -445,6 +464,9 @@ final class HopSender implements OutboundSession.Outcomes {
       if (packet != null) {
         taken++;
         backlog.sent(lane, packet.length, now);
+        if (timing.isQueued()) {
+          return unrepaired(lane, index.getAsLong(), packet, now);
+        }
         if (copies.leavesAlone(queued(), now)) {
           lastWasUncoded = false;
           if (Packet.read(packet).pulse() && !doubted) {
@@ -466,6 +488,16 @@ final class HopSender implements OutboundSession.Outcomes {
       released(lane, index.getAsLong(), index.getAsLong() + 1);
     }
     return null;
+  }
+
+  /** Urgent packets pass bulk in a queue, so they are timed in a session of their own. */
+  private Frame unrepaired(CustodyQueue lane, long index, byte[] packet, long now) {
+    queue.packetSent();
+    if (Packet.read(packet).pulse() && !doubted) {
+      return new Frame.Once(pulses.sendUncoded(lane, index, packet, now));
+    }
+    return (lane.priority() < Packet.BULK_PRIORITY ? lone : uncoded)
+        .sendUncoded(lane, index, packet, now);
   }
 
   /** How many packets leave before a lane is empty, as lanes of equal priority take turns. */

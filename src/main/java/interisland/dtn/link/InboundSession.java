@@ -171,6 +171,14 @@ final class InboundSession {
     return (reportsOwed > 0 || asked || saving) && Math.abs(now - reportedAt) >= pause;
   }
 
+  /** As {@link #reportDue}, where no report is to be repeated. */
+  boolean singleReportDue(long now, long intervalMs) {
+    asked = false;
+    reportsOwed = news ? reportsOwed : 0;
+    boolean saving = !unsaved.isEmpty() && Math.abs(now - savedAllAt) >= intervalMs;
+    return (news || saving) && Math.abs(now - reportedAt) >= intervalMs;
+  }
+
   Frame.Report report(long now, boolean shortHop) {
     Ranges part = new Ranges();
     kept.within(Math.min(unreported, kept.startOfLast(REPEATED_RUNS)), Ranges.LIMIT)

@@ -5,6 +5,7 @@ import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
+import interisland.dtn.bundle.Bundle;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
@@ -470,6 +471,11 @@ public final class Link {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
       byte[] datagram = envelopes.wrap(topology, voice, neighbour.name, frame, now);
+      AgentQueue agents = neighbour.timing.agents(now);
+      if (agents.hasAgents() && frame.isUrgent()) {
+        datagram = Bundle.decode(datagram).expedited().encode();
+      }
+      agents.given(datagram.length, now);
       neighbour.sent(frame, datagram.length);
       datagrams.add(datagram);
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one session: its flights, and which of their symbols are unconfirmed. */
@@ -54,6 +55,11 @@ final class OutboundSession {
   private long missed;
   private long unsaved = Ranges.LIMIT;
   private long reportedAt;
+
+  /** No symbol from this one on has been confirmed. */
+  private long front;
+
+  private long frontMovedAt;
 
   OutboundSession(String neighbour, int session, Outcomes outcomes) {
     this.neighbour = neighbour;
@@ -157,6 +163,10 @@ final class OutboundSession {
     if (growing != null && !kept.isEmpty() && kept.getLast().to() > growing.sequence()) {
       closeFlight();
     }
+    if (!kept.isEmpty() && kept.getLast().to() > front) {
+      front = kept.getLast().to();
+      frontMovedAt = now;
+    }
     kept.forEach(run -> settle(run.from(), run.to(), true));
   }
 
@@ -183,7 +193,13 @@ final class OutboundSession {
         settle(flight.sequence(), flight.end(), true);
         continue;
       }
+      // A queue may be slower than the plan says, or hold the bundles of others.
+      boolean queued =
+          timing.isQueued()
+              && flight.end() > front
+              && Math.abs(now - frontMovedAt) < answer.margin();
       if (now < answer.overdue()
+          || queued
           || (flight.end() > unsaved && Math.abs(now - reportedAt) < answer.margin())) {
         break;
       }
@@ -262,6 +278,10 @@ final class OutboundSession {
   Frame.Spare spare(Window window) {
     return stripes.repair(
         window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+  }
+
+  Stream<Flight> flights() {
+    return flights.values().stream();
   }
 
   long unconfirmed() {

@@ -4,6 +4,7 @@ import interisland.base.time.MissionClock;
 import interisland.federation.plan.Plan;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
+import java.util.List;
 import java.util.Optional;
 
 /** What the plan says about the hop to one neighbour. Times are mission milliseconds. */
@@ -37,6 +38,7 @@ final class Timing {
   private final Topology topology;
   private final String neighbour;
   private final MissionClock clock;
+  private final AgentQueue agents;
   private Optional<Window> window = Optional.empty();
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
@@ -48,6 +50,7 @@ final class Timing {
     this.topology = topology;
     this.neighbour = neighbour;
     this.clock = clock;
+    this.agents = new AgentQueue(topology.routes().plan());
   }
 
   /** The open or next contact towards the neighbour, which may end at an agent. */
@@ -59,9 +62,21 @@ final class Timing {
       deepBytes = -1;
       Optional<Route> there = topology.between(topology.self(), neighbour, now);
       window = there.flatMap(topology::firstWindow);
+      agents.follow(there.map(Route::legs).orElse(List.of()));
       roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
     }
     return window;
+  }
+
+  /** What waits at the agents, if any, through which the {@link #window} at this time leads. */
+  AgentQueue agents(long now) {
+    var _ = window(now);
+    return agents;
+  }
+
+  /** Whether the last {@link #window}'s bundles are queued on their way, and so get no repair. */
+  boolean isQueued() {
+    return agents.hasAgents();
   }
 
   /** Twice the time that the last {@link #window}'s datagrams travel. */
@@ -131,8 +146,10 @@ final class Timing {
             + (there.arrivalMs() - there.departureMs()) / 25
             + PACKETS_THERE * slowestPacket(there)
             + PACKETS_BACK * slowestPacket(back);
-    long late = back(there.arrivalMs() + margin / 2).orElse(back).arrivalMs();
-    return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));
+    long arrival = Math.max(there.arrivalMs(), agents.arrivalMs(sentAt));
+    Route prompt = arrival == there.arrivalMs() ? back : back(arrival).orElse(back);
+    long late = back(arrival + margin / 2).orElse(prompt).arrivalMs();
+    return Optional.of(new Answer(prompt.arrivalMs(), margin, late + margin / 2));
   }
 
   MissionClock clock() {

@@ -94,8 +94,12 @@ public final class Topology {
     return routes.route(from, to, time, 0, others);
   }
 
-  /** The contact on which a route from this party starts. */
+  /** The contact on which a route from this party starts. Of one with an agent, the useful part. */
   Optional<Window> firstWindow(Route route) {
-    return routes.plan().currentOrNext(self(), route.next(), route.departureMs());
+    int agents =
+        (int) route.hops().stream().takeWhile(hop -> !custodians.contains(hop.to())).count();
+    return agents > 0 && agents < route.hops().size()
+        ? Optional.of(AgentWindows.worthUsing(routes.plan(), route.hops().subList(0, agents + 1)))
+        : routes.plan().currentOrNext(self(), route.next(), route.departureMs());
   }
 }

@@ -387,9 +387,7 @@ class TransportTest {
   @Test
   void aHopRunsThroughAnotherImplementationsAgent() {
     Space space = new Space(1, 1).islands("a", "b").party("ion", Party.Kind.AGENT);
-    space
-        .link("a", "ion", ALWAYS, RATE, MINUTE, loss(0.02, 1))
-        .link("ion", "b", ALWAYS, RATE, 0, loss(0.02, 1));
+    space.link("a", "ion", ALWAYS, RATE, MINUTE, CLEAN).link("ion", "b", ALWAYS, RATE, 0, CLEAN);
     Island a = new Island(space.publish(), "a");
     Island b = new Island(space, "b");
     a.write("b", Channel.DELTA, 10, 100_000);
@@ -397,6 +395,22 @@ class TransportTest {
     space.run(5 * MINUTE);
     assertThat(a.status().heldPackets()).isZero();
     assertThat(a.status().neighbours()).singleElement().matches(hop -> hop.resentPackets() == 0);
+  }
+
+  /** Of 770 packets, 4% are lost on each try, so the last takes three or four. */
+  @Test
+  void whatAnAgentsLinksLoseIsSentAgainAfterARoundTrip() {
+    Space space = new Space(1, 1).islands("a", "b").party("ion", Party.Kind.AGENT);
+    space
+        .link("a", "ion", ALWAYS, RATE, MINUTE, loss(0.02, 1))
+        .link("ion", "b", ALWAYS, RATE, 0, loss(0.02, 1));
+    Island a = new Island(space.publish(), "a");
+    Island b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 10, 100_000);
+    arrives(space, b, "a", 10, MINUTE + 8 * SECOND + 3 * (2 * MINUTE + 10 * SECOND));
+    space.run(5 * MINUTE);
+    assertThat(a.status().heldPackets()).isZero();
+    assertThat(a.status().neighbours()).singleElement().matches(hop -> hop.resentPackets() < 50);
   }
 
   @Test

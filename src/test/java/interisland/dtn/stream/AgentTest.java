@@ -1,0 +1,136 @@
+package interisland.dtn.stream;
+
+import static interisland.dtn.stream.Space.DAY;
+import static interisland.dtn.stream.Space.HOUR;
+import static interisland.dtn.stream.Space.Hours.ALWAYS;
+import static interisland.dtn.stream.Space.MINUTE;
+import static interisland.dtn.stream.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dtn.stream.Space.Hours;
+import interisland.dtn.stream.Transport.Channel;
+import interisland.federation.Party;
+import interisland.node.config.Scenario.Noise;
+import org.junit.jupiter.api.Test;
+
+/** Two islands with another implementation's agent between them, which stores all that it gets. */
+class AgentTest {
+  private static final long RATE = 2_000_000;
+
+  private final Space space = new Space(1, 10).islands("a", "b").party("ion", Party.Kind.AGENT);
+  private final StandInAgent agent = new StandInAgent(space, "ion");
+  private final Island a = new Island(space.publish(), "a", 3, 1);
+  private final Island b = new Island(space, "b");
+
+  @Test
+  void aBacklogCrossesOnceWithNoRepair() {
+    plan(ALWAYS, 10 * MINUTE, ALWAYS, RATE);
+    a.write("b", Channel.DELTA, 50, 100_000);
+    arrives(Channel.DELTA, 50, 10 * MINUTE + 40 * SECOND);
+    space.run(HOUR);
+
+    assertNothingWentTwice(5_000_000);
+    assertThat(agent.mostHeld).isLessThan(500);
+    assertThat(space.direction("b", "ion").bytes).isLessThan(20_000);
+  }
+
+  @Test
+  void aReplyPassesABacklogEvenIfTheAgentKnowsNoClasses() {
+    agent.knowsClasses = false;
+    plan(ALWAYS, 2 * SECOND, ALWAYS, RATE / 8);
+    a.write("b", Channel.DELTA, 3, 1_000_000);
+    space.run(30 * SECOND);
+    a.write("b", Channel.REPLY, 1, 200);
+    arrives(Channel.REPLY, 1, 5 * SECOND);
+    arrives(Channel.DELTA, 3, 100 * SECOND);
+  }
+
+  @Test
+  void anAgentThatCannotPassAnythingOnIsGivenNothing() {
+    plan(ALWAYS, 0, new Hours(DAY, 2 * DAY, 0), RATE);
+    a.write("b", Channel.REQUEST, 6, 200);
+    space.run(DAY - MINUTE);
+    assertThat(agent.given).isZero();
+    arrives(Channel.REQUEST, 6, MINUTE + SECOND);
+  }
+
+  @Test
+  void anAgentIsStockedBeforeOurContactEndsAndANewLeaderKnowsIt() {
+    plan(new Hours(0, HOUR, 2 * HOUR), MINUTE, new Hours(2 * HOUR, DAY, 0), RATE / 32);
+    a.write("b", Channel.DELTA, 30, 100_000);
+    space.run(90 * MINUTE);
+    assertThat(agent.mostHeld).isGreaterThan(2300);
+
+    a.killLeader();
+    space.run(31 * MINUTE);
+    a.write("b", Channel.REPLY, 1, 200);
+    arrives(Channel.REPLY, 1, MINUTE + 2 * SECOND);
+    arrives(Channel.DELTA, 30, 7 * MINUTE);
+    space.run(10 * MINUTE);
+    assertNothingWentTwice(3_000_000);
+  }
+
+  @Test
+  void theStockHasALimit() {
+    plan(new Hours(0, HOUR, 4 * HOUR), 0, new Hours(2 * HOUR, 3 * HOUR, 4 * HOUR), RATE);
+    a.write("b", Channel.DELTA, 30, 1_000_000);
+    arrives(Channel.DELTA, 30, 7 * HOUR);
+    assertThat(agent.mostHeld).isBetween(16_000, 16_400);
+  }
+
+  @Test
+  void anAgentThatIsSlowerThanItsPlanIsSentNothingTwice() {
+    agent.share = 0.1;
+    plan(ALWAYS, 2 * SECOND, ALWAYS, RATE);
+    a.write("b", Channel.DELTA, 30, 100_000);
+    arrives(Channel.DELTA, 30, 3 * MINUTE);
+    space.run(MINUTE);
+    assertNothingWentTwice(3_000_000);
+  }
+
+  @Test
+  void aDeadNeighbourDoesNotFillTheAgent() {
+    plan(ALWAYS, 2 * SECOND, ALWAYS, RATE);
+    space.setDown("ion", "b", true);
+    a.write("b", Channel.DELTA, 5, 100_000);
+    space.run(DAY);
+    assertThat(agent.given).isLessThan(3000);
+
+    space.setDown("ion", "b", false);
+    arrives(Channel.DELTA, 5, 6 * MINUTE);
+  }
+
+  @Test
+  void aSecondAgentIsSparedToo() {
+    space.party("hdtn", Party.Kind.AGENT);
+    StandInAgent second = new StandInAgent(space, "hdtn");
+    space
+        .link("a", "ion", ALWAYS, 50 * RATE, 0, Noise.NONE)
+        .link("ion", "hdtn", ALWAYS, RATE, 10 * MINUTE, Noise.NONE)
+        .link("hdtn", "b", new Hours(HOUR, DAY, 0), RATE, 0, Noise.NONE)
+        .publish();
+    a.write("b", Channel.DELTA, 30, 100_000);
+    space.run(HOUR - MINUTE);
+    assertThat(second.given).isZero();
+    arrives(Channel.DELTA, 30, MINUTE + 18 * SECOND);
+  }
+
+  private void plan(Hours first, long delayMs, Hours onward, long onwardRate) {
+    space
+        .link("a", "ion", first, RATE, delayMs, Noise.NONE)
+        .link("ion", "b", onward, onwardRate, 0, Noise.NONE)
+        .publish();
+  }
+
+  private void arrives(Channel channel, int messages, long withinMs) {
+    var _ = space.runUntil(() -> b.read("a", channel) == messages, withinMs);
+    assertThat(b.read("a", channel)).isEqualTo(messages);
+  }
+
+  private void assertNothingWentTwice(long messageBytes) {
+    Space.Direction out = space.direction("a", "ion");
+    assertThat(out.bytes + out.spareBytes).isLessThan(messageBytes * 115 / 100);
+    assertThat(a.status().heldPackets()).isZero();
+    assertThat(a.status().neighbours()).singleElement().matches(hop -> hop.resentPackets() == 0);
+  }
+}
