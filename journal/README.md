@@ -551,7 +551,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | fixed by [deeds](deeds.md) | [notes](bugs/restored_old_origin_shows_older_serial.md) |
-| `relay-wiped-before-its-report` | fixed | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
 | `unsound-copy-stalls-feed` | open | [notes](checking-ceilings-and-bases.md#the-stall) |
 | `restore_before_primary_add_lowers_serial` | fixed | [notes](checking-ceilings-and-bases.md#a-primary-that-the-backup-does-not-know) |

@@ -1,6 +1,6 @@
 import { call, instant, note, pause, show, text } from "./format.js";
 import { lookUp, resumeTicket } from "./lookup.js";
-import { showAlarms, showBacklog, showNodes, showTiles, showZones } from "./panels.js";
+import { showAlarms, showBacklog, showNodes, showSites, showTiles, showZones } from "./panels.js";
 import { refreshTimeline } from "./timeline.js";
 
 const MIN_PAUSE_MS = 1000;
@@ -31,7 +31,7 @@ async function refresh() {
   show("island", status.island);
   show("health", text(status.health === "ok" ? "good" : "bad", status.summary));
   show("clock", text("faint", `Mission time ${instant(status.time)} · version ${status.version}`));
-  for (const panel of [showAlarms, showTiles, showZones, showBacklog, showNodes]) {
+  for (const panel of [showAlarms, showTiles, showSites, showZones, showBacklog, showNodes]) {
     panel(status, plan);
   }
   document.querySelector("main").classList.remove("outdated");
@@ -79,6 +79,7 @@ async function probe() {
 
 document.getElementById("span").onchange = () => shown && drawPlan(shown);
 document.getElementById("filter").oninput = () => shown && showZones(shown);
+document.getElementById("site-filter").oninput = () => shown && showSites(shown);
 document.getElementById("lookup").onsubmit = (event) => {
   event.preventDefault();
   lookUp(event.target);

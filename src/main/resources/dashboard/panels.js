@@ -3,6 +3,7 @@ import { bar, count, duration, element, metric, note, show, table, text } from "
 import { isSilent, ways } from "./timeline.js";
 
 const MAX_ROWS = 25;
+const ALARMS_OF_A_KIND = 8;
 
 /** An origin whose link is open sends a heartbeat at least this often. */
 const HEARTBEAT_MS = 300000;
@@ -17,16 +18,45 @@ const drains = new Map();
 const arrivals = new Map();
 
 export function showAlarms(status) {
+  const card = (alarm) =>
+    element(
+      "div",
+      "alarm",
+      element("strong", "bad", `${alarm.kind}: ${alarm.subject}`),
+      text("faint", ` says ${alarm.node}`),
+      element("p", "", alarm.cause),
+    );
+  const ofKind = (kind) => {
+    const all = status.alarms.filter((alarm) => alarm.kind === kind);
+    const more = all.length - ALARMS_OF_A_KIND;
+    const cards = all.slice(0, ALARMS_OF_A_KIND).map(card);
+    return more > 0 ? [...cards, note(`${kind}: and ${count(more)} more`)] : cards;
+  };
+  show("alarms", ...[...new Set(status.alarms.map((alarm) => alarm.kind))].flatMap(ofKind));
+}
+
+/** The node lists the sites that have been behind longest first. */
+export function showSites({ sites = [], time }) {
+  document.getElementById("fleet").hidden = sites.length < 2;
+  const since = (ms) => duration((Date.parse(time) - ms) / 1000);
+  const wanted = document.getElementById("site-filter").value.trim().toLowerCase();
+  const behind = count(sites.filter((site) => site.behind_since).length);
+  const silent = count(sites.filter((site) => site.silent).length);
+  const bytes = sites.reduce((sum, site) => sum + site.month_bytes, 0);
+  const total = `${count(sites.length)} sites: ${behind} behind, ${silent} silent`;
   show(
-    "alarms",
-    ...status.alarms.map((alarm) =>
-      element(
-        "div",
-        "alarm",
-        element("strong", "bad", `${alarm.kind}: ${alarm.subject}`),
-        text("faint", ` says ${alarm.node}`),
-        element("p", "", alarm.cause),
-      ),
+    "sites",
+    note(`${total}, ${metric(bytes, "B")} this month`),
+    ...limited(
+      ["Site", "Link", "Last heard", "Behind for", "This month"],
+      sites.filter((site) => site.site.includes(wanted)),
+      (site) => [
+        site.site,
+        site.silent ? text("bad", "silent") : "ok",
+        site.heard_at ? `${since(site.heard_at)} ago` : "never",
+        site.behind_since ? text("warn", since(site.behind_since)) : text("faint", "current"),
+        metric(site.month_bytes, "B"),
+      ],
     ),
   );
 }

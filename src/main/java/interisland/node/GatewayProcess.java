@@ -120,6 +120,11 @@ public final class GatewayProcess {
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
       CollectorThreads.hasten();
+      NeighbourAddresses neighbours =
+          new NeighbourAddresses(
+              gateway.island().directory().addresses(),
+              config.neighbours(),
+              all -> linkLoop.execute(() -> wire.use(all)));
       ConfigWatch watch =
           new ConfigWatch(
               config,
@@ -131,11 +136,12 @@ public final class GatewayProcess {
                 own.access().use(changed.access());
                 wire.capSpare(next.spareShare());
                 settings.use(next);
-                linkLoop.execute(() -> wire.use(next.neighbours()));
+                neighbours.use(next.neighbours());
               });
       while (true) {
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
+        neighbours.poll();
         health.poll();
       }
     } catch (InterruptedException _) {

@@ -7,6 +7,7 @@ import interisland.cluster.log.ReplicatedLog;
 import interisland.dtn.stream.TransportStatus;
 import interisland.node.admin.HealthWatch;
 import interisland.node.admin.LinkHealth;
+import interisland.node.admin.SiteStatus;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.FeedStatus;
@@ -17,6 +18,7 @@ import interisland.serve.http.StatusRoutes;
 import interisland.zone.ZoneTables;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +30,7 @@ import org.xbill.DNS.Rcode;
 final class NodeReport implements StatusRoutes.Extras {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private record Traffic(FeedStatus feeds, TransportStatus post) {}
+  private record Traffic(FeedStatus feeds, List<SiteStatus> sites, TransportStatus post) {}
 
   private final Gateway gateway;
   private final HealthWatch watch;
@@ -64,6 +66,7 @@ final class NodeReport implements StatusRoutes.Extras {
             traffic -> {
               parts.put("feeds", traffic.feeds());
               parts.put("post", traffic.post());
+              parts.put("sites", traffic.sites());
             });
     return parts;
   }
@@ -155,8 +158,13 @@ final class NodeReport implements StatusRoutes.Extras {
           Call.await(
               CompletableFuture.supplyAsync(island.feeds()::status, island.state().loop())
                   .thenComposeAsync(
-                      feeds ->
-                          island.transport().status().thenApply(post -> new Traffic(feeds, post)),
+                      feeds -> {
+                        List<SiteStatus> sites = SiteStatus.of(island, feeds);
+                        return island
+                            .transport()
+                            .status()
+                            .thenApply(post -> new Traffic(feeds, sites, post));
+                      },
                       island.state().loop()),
               PATIENCE));
     } catch (Refusal _) {

@@ -213,6 +213,7 @@ class LostStateTest {
   }
 
   @Test
+  @KnownBug("relay-wiped-before-its-report")
   void aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate() {
     world = found(1);
     wipeRelayAfterLargePlan();

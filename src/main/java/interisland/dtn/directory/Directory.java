@@ -57,12 +57,14 @@ public final class Directory implements StateModule<DirectoryCommand> {
   private final StateContext replica;
   private final Curves curves;
   private final LeaderTask chore;
+  private final AddressBook addresses;
   private Notices notices = new Unconnected();
   private volatile @Nullable Rotation loaded;
 
   public Directory(StateContext replica, Curves curves) {
     this.replica = replica;
     this.curves = curves;
+    addresses = new AddressBook(replica.store());
     chore = new LeaderTask(replica, this::due);
   }
 
@@ -102,6 +104,10 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return federationState().inbox.take();
   }
 
+  public AddressBook addresses() {
+    return addresses;
+  }
+
   public Routes routes() {
     return federationState().topology().routes();
   }
@@ -133,7 +139,9 @@ public final class Directory implements StateModule<DirectoryCommand> {
       case DirectoryCommand.Remove(String party, boolean local) -> {
         requireParty(party);
         state(List.of(new Statement.Terms(party, null)), local, before);
+        addresses.remove(party);
       }
+      case DirectoryCommand.AddSite order -> addSite(order);
       case DirectoryCommand.SetPlan(List<Contact> contacts, boolean local) -> {
         contacts.stream()
             .flatMap(contact -> Stream.of(contact.from(), contact.to()))
@@ -167,6 +175,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     // An island forgets its lives only in a restore, which gives it another epoch.
     Gossip gossip = new Gossip(federationState, notices, replica::epoch);
     loaded = new Rotation(federationState, gossip);
+    addresses.reload();
   }
 
   /** A founding or a restore begins a new life. */
@@ -189,6 +198,25 @@ public final class Directory implements StateModule<DirectoryCommand> {
     }
     List<String> silent = gossip().toRemind();
     return silent.isEmpty() ? null : new DirectoryCommand.Remind(silent);
+  }
+
+  private void addSite(DirectoryCommand.AddSite order) {
+    Party site = order.site();
+    if (federation().party(site.name()) != null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, site.name() + " is already in the federation");
+    }
+    List<String> ends = List.of(replica.island(), site.name());
+    if (order.link().isEmpty()
+        || !order.link().stream()
+            .allMatch(each -> ends.containsAll(List.of(each.from(), each.to())))) {
+      throw Refusal.invalid("a site needs contacts, and all must be with " + replica.island());
+    }
+    List<Statement.Body> bodies =
+        new ArrayList<>(
+            List.of(Statement.Terms.of(site), new Statement.Keys(site.name(), site.keys())));
+    bodies.addAll(PlanChanges.links(order.link()).values());
+    federationState().publish(bodies, replica.time());
+    addresses.put(site.name(), List.of(order.address()));
   }
 
   private void introduce(DirectoryCommand.Introduce order) {

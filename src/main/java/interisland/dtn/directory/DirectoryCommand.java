@@ -3,6 +3,7 @@ package interisland.dtn.directory;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import java.util.List;
 
@@ -23,6 +24,13 @@ public sealed interface DirectoryCommand extends Command<Boolean> {
    */
   record Introduce(Federation file, boolean replaceKeys, boolean local)
       implements DirectoryCommand {}
+
+  /**
+   * Adds a site with its link, and leaves the rest of the plan as it is.
+   *
+   * @param address where this island's gateways send it bundles
+   */
+  record AddSite(Party site, List<Contact> link, String address) implements DirectoryCommand {}
 
   record Remove(String party, boolean local) implements DirectoryCommand {}
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param neighboursBehind those that have not confirmed every statement known here
  */
 public record DirectoryStatus(
+    String party,
     List<String> keys,
     String rotation,
     List<String> waitingFor,

@@ -67,6 +67,7 @@ record Rotation(FederationState federationState, Gossip gossip) {
   DirectoryStatus status(long offset) {
     boolean switched = federationState.switchedAt() != 0;
     return new DirectoryStatus(
+        federationState.self,
         federationState.ownKeys(),
         !isUnderWay() ? "none" : switched ? "switched" : "announced",
         isUnderWay() && !switched ? gossip.unawareOfKeys() : List.of(),

@@ -28,6 +28,7 @@ import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -66,6 +67,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private final StreamTable correspondents;
   private final StreamState mail;
   private final Multicast circulars;
+  private final LinkMeter meter;
   private volatile @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
@@ -96,6 +98,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
+    this.meter = new LinkMeter(replica);
     this.circulars = new Multicast(mail, correspondents);
   }
 
@@ -254,6 +257,17 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     return custody.silent();
   }
 
+  /** See {@link LinkMeter}. */
+  public Map<String, Long> bytesThisMonth() {
+    return meter.bytesInMonthOf(replica.clock().now());
+  }
+
+  /** The mission time of an island's last packet, or 0. */
+  public long heardAt(String island) {
+    PeerStreams them = correspondents.find(island);
+    return them == null ? 0 : them.heardAt;
+  }
+
   /** The directory's way to other parties. */
   public Notices notices() {
     return new Notices() {
@@ -325,6 +339,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       case TransportCommand.Resend resend ->
           mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
       case TransportCommand.TakeOver(long next) -> takeOver(next);
+      case TransportCommand.Count count -> meter.apply(count);
       case TransportCommand.Sent sent -> record(sent);
     }
     return true;
@@ -355,8 +370,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public void lead() {
     loaded = true;
     Running now = running;
-    if (dispatcher != null) {
+    if (dispatcher != null && now != null) {
       dispatcher.lead();
+      meter.lead(now.link, now.loop);
     } else if (now != null && !takingOver) {
       takingOver = true;
       var _ =
@@ -374,6 +390,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     if (now != null && next == term) {
       dispatcher = new StreamLeader(replica, this::topology, correspondents, custody, now.link);
       now.loop.execute(() -> now.intake.leadAs(next));
+      meter.beginLead();
+      meter.lead(now.link, now.loop);
       now.link.lead(custody.snapshot());
     }
   }

@@ -6,6 +6,7 @@ import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Progress;
 import interisland.dtn.link.Ranges;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /** What changes the transport. */
@@ -44,6 +45,9 @@ public sealed interface TransportCommand extends Command<Boolean> {
 
   /** Makes the proposer the island's sender, for a term that it names. */
   record TakeOver(long term) implements TransportCommand {}
+
+  /** Adds to each neighbour's bytes of the month. */
+  record Count(SortedMap<String, Long> bytes) implements TransportCommand {}
 
   record Sent(long term, Progress progress) implements TransportCommand {}
 }

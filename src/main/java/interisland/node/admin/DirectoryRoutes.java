@@ -12,8 +12,10 @@ import interisland.federation.Title;
 import interisland.federation.plan.Plan;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.node.config.Addresses;
 import interisland.node.config.Labels;
 import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedCommand;
 import interisland.replication.feed.FeedStatus;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
@@ -69,6 +71,12 @@ public final class DirectoryRoutes implements RouteGroup {
         order(call -> new DirectoryCommand.Remove(call.required("party"), call.flag("local"))),
         "party",
         "local");
+    router.get(
+        "/v1/admin/sites",
+        admin(
+            call ->
+                call.json(200, orders.read(() -> SiteStatus.of(island, island.feeds().status())))));
+    router.post("/v1/admin/sites/add", admin(this::addSite), "address");
     router.post(
         "/v1/admin/keys/rotate",
         order(
@@ -87,6 +95,24 @@ public final class DirectoryRoutes implements RouteGroup {
               Instant now = Instant.ofEpochMilli(island.state().clock().now());
               call.json(200, Map.of("time", now.toString()));
             }));
+  }
+
+  /** Replies with the federation that the site is to start from. */
+  private void addSite(Call call) throws IOException {
+    String address = Addresses.format(Addresses.parse(call.required("address")));
+    Federation entry = body(call, false);
+    if (entry.parties().size() != 1) {
+      throw Refusal.invalid("the body must have one party");
+    }
+    var _ =
+        orders.give(
+            new DirectoryCommand.AddSite(entry.parties().getFirst(), entry.contacts(), address));
+    // A suffix under one of ours becomes the site's only with our deed.
+    boolean signed;
+    do {
+      signed = orders.give(new FeedCommand.Convey());
+    } while (signed);
+    call.json(200, orders.read(directory::federation));
   }
 
   private DirectoryCommand introduction(Call call) throws IOException {

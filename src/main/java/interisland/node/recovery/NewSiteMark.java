@@ -33,6 +33,10 @@ public final class NewSiteMark {
     return Instant.now() + "\n";
   }
 
+  public static boolean exists(NodeConfig config) {
+    return Files.exists(file(config));
+  }
+
   /** Refuses unless the node has a good mark, which {@link #useUp} can remove. */
   public static void require(NodeConfig config) {
     Path file = file(config);

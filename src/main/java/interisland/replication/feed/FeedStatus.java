@@ -51,6 +51,7 @@ public record FeedStatus(
   /**
    * An island that takes an origin's feed from this one.
    *
+   * @param behindSince since when it has lacked changes without confirming any; null if it has all
    * @param backlogBytes history kept for it or for islands behind it, before compression
    * @param zones its zones, those with the most backlog first
    */
@@ -58,6 +59,7 @@ public record FeedStatus(
       String island,
       String origin,
       long lastHeard,
+      @Nullable Long behindSince,
       int zoneCount,
       long backlogBytes,
       List<Delivery> zones) {}

@@ -42,6 +42,10 @@ final class FeedSubscriber {
 
     long heardAt;
 
+    /** When it first lacked a change after its last acknowledgement, or 0. It is only shown. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long behindSince;
+
     /** Whether more of its positions are on their way. */
     boolean opening;
 
@@ -96,6 +100,11 @@ final class FeedSubscriber {
   /** Whether it has no session here, and only keeps the history that its hub has lost. */
   boolean isStandIn() {
     return state.session == 0 && state.suspended;
+  }
+
+  /** For a subscriber that lacks changes. */
+  long behindSince() {
+    return state.behindSince == 0 ? state.heardAt : state.behindSince;
   }
 
   boolean wants(Name apex) {

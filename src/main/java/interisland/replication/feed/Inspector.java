@@ -128,6 +128,7 @@ final class Inspector {
         subscriber.island,
         feed.origin,
         subscriber.state.heardAt,
+        lagging.isEmpty() ? null : Long.valueOf(subscriber.behindSince()),
         lagging.size() + current.size(),
         backlog,
         zones.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList());

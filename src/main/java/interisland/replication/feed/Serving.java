@@ -234,6 +234,9 @@ final class Serving {
 
   void acknowledge(Feed feed, FeedSubscriber subscriber, Control.Acknowledge acknowledge) {
     context.spendOnZones(acknowledge.zones().size());
+    if (!acknowledge.zones().isEmpty()) {
+      subscriber.state.behindSince = 0;
+    }
     for (Control.Progress progress : acknowledge.zones()) {
       Cursor cursor = subscriber.cursors.get(progress.id());
       if (cursor != null && !cursor.forked()) {
@@ -407,6 +410,9 @@ final class Serving {
       }
       if (cursor.spot().owesCopy() || sent < head) {
         subscriber.due.add(id);
+      }
+      if (subscriber.state.behindSince == 0 && cursor.behindFrom() < head) {
+        subscriber.state.behindSince = context.replica().time();
       }
       copyOwed |= cursor.spot().owesCopy();
       floor = Math.min(floor, cursor.keptFrom());

@@ -30,6 +30,7 @@ final class Commands {
           ZoneCommands.History.class,
           PlanCommand.class,
           PartyCommands.class,
+          SiteCommands.class,
           KeyCommands.class,
           FeedCommands.Subscribe.class,
           FeedCommands.Unsubscribe.class,

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,18 +89,7 @@ final class InitCommand implements Callable<Integer> {
       description = "Each node's data folder. Default: data/NODE beside its config.")
   private @Nullable Path data;
 
-  @Option(names = "--dns-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
-  private int dnsPort = 53;
-
-  @Option(names = "--http-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
-  private int httpPort = Site.HTTP_PORT;
-
-  @Option(names = "--peer-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
-  private int peerPort = 7053;
-
-  @Option(names = "--link-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
-  private int linkPort = 4556;
-
+  @Mixin private final PortOptions ports = new PortOptions();
   @Mixin private final Output output = new Output();
 
   @Override
@@ -122,10 +110,6 @@ final class InitCommand implements Callable<Integer> {
     require(
         number >= 1 && number <= Party.MAX_NUMBER,
         "--number must be from 1 to " + Party.MAX_NUMBER);
-    require(
-        IntStream.of(dnsPort, httpPort, peerPort, linkPort)
-            .allMatch(port -> port > 0 && port <= 0xffff),
-        "a port must be from 1 to 65535");
     List<InetAddress> addresses = hosts.stream().map(InitCommand::host).toList();
     require(Set.copyOf(addresses).size() == addresses.size(), "each --host must be different");
     require(
@@ -147,7 +131,7 @@ final class InitCommand implements Callable<Integer> {
         (suffixes.isEmpty() && !isRelay ? List.of(name) : suffixes)
             .stream().map(Name::of).distinct().toList(),
         addresses,
-        new Site.PortNumbers(dnsPort, httpPort, peerPort, linkPort),
+        ports.numbers(),
         data,
         zones,
         replicate.stream().map(pattern -> ZonePattern.of(pattern).toString()).toList(),
@@ -182,7 +166,7 @@ final class InitCommand implements Callable<Integer> {
             first);
   }
 
-  private static InetAddress host(String text) {
+  static InetAddress host(String text) {
     try {
       InetAddress address = Addresses.host(text);
       require(!address.isAnyLocalAddress(), "--host must be an address that other nodes can reach");

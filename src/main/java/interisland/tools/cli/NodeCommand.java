@@ -1,17 +1,22 @@
 package interisland.tools.cli;
 
+import interisland.base.health.Refusal;
+import interisland.node.Founder;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
+import interisland.node.recovery.NewSiteMark;
 import interisland.node.relay.RelayProcess;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code interisland node}. */
@@ -22,9 +27,28 @@ final class NodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CONFIG")
   private Path file = Path.of("");
 
+  @Option(
+      names = "--form",
+      description =
+          "First form a new island of one gateway, if the mark that `init` or `site add` left is still there.")
+  private boolean form;
+
   @Override
   public Integer call() throws IOException {
+    if (form) {
+      formIfNew(NodeConfig.read(file));
+    }
     return run(file);
+  }
+
+  private static void formIfNew(NodeConfig config) {
+    if (config.gateway().filter(own -> own.members().size() == 1).isEmpty()) {
+      throw Refusal.invalid(
+          "--form is for an island of one gateway; others use `interisland form`");
+    }
+    if (NewSiteMark.exists(config)) {
+      var _ = Founder.form(config, OptionalLong.empty(), 0, false);
+    }
   }
 
   static int run(Path file) throws IOException {

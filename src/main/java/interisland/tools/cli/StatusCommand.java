@@ -24,6 +24,9 @@ import tools.jackson.databind.JsonNode;
     name = "status",
     description = "Show an island's or a relay's health. Exits with 5 unless all is well.")
 final class StatusCommand implements Callable<Integer> {
+  private static final int ALARMS_OF_A_KIND = 8;
+  private static final int MAX_ZONES = 100;
+
   @Mixin private final Target target = new Target();
   @Mixin private final Output output = new Output();
 
@@ -83,17 +86,20 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String describe(List<JsonNode> nodes) {
     List<List<String>> roles = new ArrayList<>(List.of(List.of("NODE", "ROLE", "VERSION")));
-    Map<String, String> alarms = new TreeMap<>();
+    Map<String, Map<String, String>> alarms = new TreeMap<>();
     for (JsonNode node : nodes) {
       String name = node.path(answered(node) ? "node" : "server").asString("");
       roles.add(
           List.of(name, node.path("role").asString("unreachable"), Output.cell(node, "version")));
       for (JsonNode alarm : node.path("alarms")) {
         String key = alarm.path("kind").asString() + " " + alarm.path("subject").asString();
-        alarms.putIfAbsent(
-            key,
-            "ALARM on %s: %s: %s\n"
-                .formatted(alarm.path("node").asString(name), key, alarm.path("cause").asString()));
+        alarms
+            .computeIfAbsent(alarm.path("kind").asString(), _ -> new TreeMap<>())
+            .putIfAbsent(
+                key,
+                "ALARM on %s: %s: %s\n"
+                    .formatted(
+                        alarm.path("node").asString(name), key, alarm.path("cause").asString()));
       }
     }
     if (nodes.size() == 1) {
@@ -112,13 +118,25 @@ final class StatusCommand implements Callable<Integer> {
     }
     String head =
         (best.has("summary") ? best.path("summary").asString() + "\n" : "")
-            + String.join("", alarms.values());
+            + firstOfEachKind(alarms);
     if (best.has("relay")) {
       return head + relay(best);
     }
     return best.path("answering").asBoolean(true)
         ? head + summary(best) + "\n" + Output.table(roles) + "\n" + zones(best) + busiest(best)
         : head + Output.table(roles);
+  }
+
+  private static String firstOfEachKind(Map<String, Map<String, String>> alarms) {
+    StringBuilder text = new StringBuilder();
+    alarms.forEach(
+        (kind, lines) -> {
+          lines.values().stream().limit(ALARMS_OF_A_KIND).forEach(text::append);
+          if (lines.size() > ALARMS_OF_A_KIND) {
+            text.append("ALARM %s: and %d more\n".formatted(kind, lines.size() - ALARMS_OF_A_KIND));
+          }
+        });
+    return text.toString();
   }
 
   private static String relay(JsonNode relay) {
@@ -181,19 +199,30 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String summary(JsonNode node) {
     return "Island %s: %s open, %s requested"
-        .formatted(
-            node.path("island").asString(),
-            Wording.count(node.path("tickets_open").asLong(0), "ticket"),
-            Wording.count(node.path("requests_sent").asLong(0), "name"));
+            .formatted(
+                node.path("island").asString(),
+                Wording.count(node.path("tickets_open").asLong(0), "ticket"),
+                Wording.count(node.path("requests_sent").asLong(0), "name"))
+        + (node.path("sites").size() > 1 ? "\n" + SiteCommands.summary(node.path("sites")) : "");
   }
 
   private static String zones(JsonNode node) {
-    return Output.table(
-        node.path("zones"),
-        zone ->
-            List.of(zone.path("zone").asString(), Output.cell(zone, "serial"), Wording.age(zone)),
-        "ZONE",
-        "SERIAL",
-        "AGE");
+    JsonNode zones = node.path("zones");
+    String more = "";
+    if (zones.size() > MAX_ZONES) {
+      more = "The oldest %d of %d zones; --json gives all.\n".formatted(MAX_ZONES, zones.size());
+      Comparator<JsonNode> byAge =
+          Comparator.comparingDouble(zone -> -zone.path("age_s").asDouble(0));
+      zones = Json.MAPPER.valueToTree(zones.valueStream().sorted(byAge).limit(MAX_ZONES).toList());
+    }
+    return more
+        + Output.table(
+            zones,
+            zone ->
+                List.of(
+                    zone.path("zone").asString(), Output.cell(zone, "serial"), Wording.age(zone)),
+            "ZONE",
+            "SERIAL",
+            "AGE");
   }
 }

@@ -1,0 +1,71 @@
+package interisland.node.admin;
+
+import interisland.dtn.stream.StreamTransport;
+import interisland.federation.Party;
+import interisland.federation.plan.Plan;
+import interisland.node.gateway.Island;
+import interisland.replication.feed.FeedStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site as its headquarters sees it. A site is an island whose only neighbour is this one, and
+ * which is no authority. Times are mission milliseconds.
+ *
+ * @param heardAt when its last message came, or 0
+ * @param behindSince since when it has lacked changes without confirming any, or null if it has all
+ * @param backlogBytes the history that is kept for it, before compression
+ * @param monthBytes bundle bytes both ways in this calendar month, by UTC
+ */
+public record SiteStatus(
+    String site,
+    boolean silent,
+    long heardAt,
+    @Nullable Long behindSince,
+    long backlogBytes,
+    long monthBytes) {
+  private static final Comparator<SiteStatus> WORST_FIRST =
+      Comparator.comparingLong(
+              (SiteStatus each) -> Objects.requireNonNullElse(each.behindSince, Long.MAX_VALUE))
+          .thenComparing(each -> !each.silent)
+          .thenComparing(SiteStatus::site);
+
+  /** All sites, those that have been behind longest first. Call it on the state loop. */
+  public static List<SiteStatus> of(Island island, FeedStatus feeds) {
+    Plan plan = island.directory().routes().plan();
+    String self = island.state().island();
+    StreamTransport transport = island.transport();
+    Map<String, Long> bytes = transport.bytesThisMonth();
+    Map<String, List<FeedStatus.Downstream>> taken =
+        feeds.subscribers().stream().collect(Collectors.groupingBy(FeedStatus.Downstream::island));
+    List<SiteStatus> sites = new ArrayList<>();
+    for (Party party : island.directory().federation().parties()) {
+      String name = party.name();
+      if (party.kind() == Party.Kind.ISLAND
+          && !party.authority()
+          && plan.isLeaf(name)
+          && plan.isSpur(self, name)) {
+        List<FeedStatus.Downstream> its = taken.getOrDefault(name, List.of());
+        sites.add(
+            new SiteStatus(
+                name,
+                transport.silent().contains(name),
+                transport.heardAt(name),
+                its.stream()
+                    .map(FeedStatus.Downstream::behindSince)
+                    .filter(Objects::nonNull)
+                    .min(Long::compare)
+                    .orElse(null),
+                its.stream().mapToLong(FeedStatus.Downstream::backlogBytes).sum(),
+                bytes.getOrDefault(name, 0L)));
+      }
+    }
+    sites.sort(WORST_FIRST);
+    return sites;
+  }
+}
