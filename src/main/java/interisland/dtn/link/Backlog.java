@@ -67,7 +67,7 @@ final class Backlog {
   private record Choice(Optional<Route> route, Optional<Way> way, long madeAt, long until) {}
 
   private final MissionClock clock;
-  private final NavigableMap<CustodyQueue, Waiting> waiting = new TreeMap<>();
+  private final Map<CustodyQueue, Waiting> waiting = new HashMap<>();
   private final NavigableMap<CustodyQueue, Ranges> astray = new TreeMap<>();
 
   /** The contact that each shared lane was last sorted for. */
@@ -114,8 +114,7 @@ final class Backlog {
   }
 
   private boolean isOwnLeaf(String neighbour) {
-    Plan plan = topology.routes().plan();
-    return plan.isLeaf(neighbour) && plan.isSpur(topology.self(), neighbour);
+    return topology.routes().plan().isLeafOf(neighbour, topology.self());
   }
 
   private void forgetRoutes() {
@@ -427,12 +426,12 @@ final class Backlog {
         .map(Way::custodian);
   }
 
-  /** Bulk that could only wait is better written later, from what is current then. */
+  /** A change that could only wait is better written later, from what is current then. */
   private long ownRoom(String destination, int priority, Way way, long now) {
     Window window = way.window;
     long ahead = Math.max(AHEAD_MS, clock.during(AHEAD_REAL_MS));
     if (window.startMs() > now + ahead
-        || (priority >= Packet.BULK_PRIORITY && hold(way.custodian) != Hold.NONE)) {
+        || (priority >= Packet.REPLY_PRIORITY && hold(way.custodian) != Hold.NONE)) {
       return 0;
     }
     long soon = window.bytesBetween(now, Math.max(now, window.startMs()) + ahead);

@@ -1,4 +1,7 @@
 package interisland.dtn.link;
+import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
@@ -77,7 +80,10 @@ public final class Link {
    */
   private static final int MAX_ASTRAY = 512;
 
-  /** Symbols that all large spans hold together: about 180 MB. */
+  /** Idle neighbours that are tidied in turn, each time. */
+ private static final int TIDIED_IN_TURN = 64;
+
+ /** Symbols that all large spans hold together: about 180 MB. */
   private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
 
   private final Surroundings node;
@@ -87,7 +93,10 @@ public final class Link {
   private final Outages outages;
   private final Backlog backlog;
   private final BundleFraming envelopes;
-  private final Map<String, Neighbour> neighbours = new TreeMap<>();
+  private final NavigableMap<String, Neighbour> neighbours = new TreeMap<>();
+
+  /** The neighbours that were visited or heard since the last {@link #tidy}, or hold much memory. */
+  private final Set<Neighbour> untidy = new LinkedHashSet<>();
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
@@ -96,7 +105,7 @@ public final class Link {
   private Topology topology;
   private Progress progress = Progress.none();
   private List<String> reportedSilent = List.of();
-  private boolean leading;
+  private String lastTidied = ""; private boolean leading;
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
 
@@ -237,7 +246,7 @@ public final class Link {
     if (opened == null) {
       return Optional.empty();
     }
-    Neighbour neighbour = neighbour(opened.neighbour());
+    Neighbour neighbour = neighbour(opened.neighbour()); untidy.add(neighbour);
     try {
       neighbour.receive(opened.frame(), opened.tag(), datagram.length, now);
     } catch (MalformedException e) {
@@ -402,7 +411,7 @@ public final class Link {
 
   /** Returns whether anything can be sent to the neighbour. */
   private boolean prepare(Neighbour neighbour, long now) {
-    List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
+    untidy.add(neighbour); List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
       neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
     }
@@ -485,15 +494,18 @@ public final class Link {
     long now = node.clock().now();
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
-    neighbours
-        .values()
-        .forEach(
-            neighbour ->
-                neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
-    neighbours.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
+      lastTidied = Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
+      untidy.add(neighbour(lastTidied));
+    }
+    for (Neighbour neighbour : untidy) {
+      neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
+      neighbour.sender.closeFlight();
+      watchLoss(neighbour);
+    }
+    untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
-    neighbours.values().forEach(this::watchLoss);
-    if (leading) {
+if (leading) {
       reportProgress();
       backlog.retryUnrouted();
       tickIn(0);
@@ -514,12 +526,8 @@ public final class Link {
   }
 
   private void shareMemory() {
-    List<Span> large =
-        neighbours.values().stream()
-            .flatMap(each -> Stream.concat(each.sender.spans(), each.receiver.spans()))
-            .filter(span -> span.size() >= Encoder.MAX_WINDOW)
-            .toList();
-    large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
+    List<Span> large = untidy.stream().flatMap(Neighbour::largeSpans).toList();
+large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
   }
 
   private void reportProgress() {

@@ -96,7 +96,11 @@ final class Neighbour {
     return heardAt >= time;
   }
 
-  boolean hasWork() {
+  Stream<Span> largeSpans() {
+ return Stream.concat(sender.spans(), receiver.spans()).filter(span -> span.size() >= Encoder.MAX_WINDOW);
+}
+
+ boolean hasWork() {
     return receiver.hasWork() || sender.hasWork();
   }
 

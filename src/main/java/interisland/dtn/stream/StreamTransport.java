@@ -67,7 +67,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private final StreamTable correspondents;
   private final StreamState mail;
   private final Multicast circulars;
-  private final LinkMeter meter;
+  private final LinkMeter meter; private final FullLinks fullLinks;
   private volatile @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
@@ -98,7 +98,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
-    this.meter = new LinkMeter(replica);
+    this.fullLinks = new FullLinks(replica.loop()); this.meter = new LinkMeter(replica);
     this.circulars = new Multicast(mail, correspondents);
   }
 
@@ -178,8 +178,15 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   @Override
   public long room(String to, Channel channel) {
+    if (fullLinks.has(to, channel)) {
+      return 0;
+    }
     Link link = linkTo(to, channel);
-    return link == null ? 0 : link.room(to, StreamState.priority(channel));
+    long room = link == null ? 0 : link.room(to, StreamState.priority(channel));
+    if (room <= 0 && link != null) {
+      fullLinks.add(to, channel, correspondents.all().size());
+    }
+    return room;
   }
 
   @Override

@@ -48,10 +48,11 @@ public final class Plan {
 
   /** Whether two parties are neighbours, and one of them is a leaf. No other route joins them. */
   public boolean isSpur(String one, String other) {
-    return hangsFrom(one, other) || hangsFrom(other, one);
+    return isLeafOf(one, other) || isLeafOf(other, one);
   }
 
-  private boolean hangsFrom(String leaf, String hub) {
+  /** Whether the hub is the leaf's only neighbour. */
+ public boolean isLeafOf(String leaf, String hub) {
     SortedSet<String> all = neighbours.get(leaf);
     return all != null && all.size() == 1 && all.contains(hub);
   }

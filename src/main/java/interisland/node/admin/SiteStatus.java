@@ -48,8 +48,7 @@ public record SiteStatus(
       String name = party.name();
       if (party.kind() == Party.Kind.ISLAND
           && !party.authority()
-          && plan.isLeaf(name)
-          && plan.isSpur(self, name)) {
+          && plan.isLeafOf(name, self)) {
         List<FeedStatus.Downstream> its = taken.getOrDefault(name, List.of());
         sites.add(
             new SiteStatus(

@@ -1,4 +1,5 @@
 package interisland.replication.feed;
+import java.util.function.Predicate;
 
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.wire.SessionStream;
@@ -14,11 +15,12 @@ import java.util.stream.Collectors;
  * others until the backlog ended. The state loop owns it.
  */
 final class Round {
-  private final Transport transport;
+  private final Transport transport; private final Predicate<String> isAlone;
   private final List<FeedSubscriber> waiting;
   private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
 
-  Round(Transport transport, List<FeedSubscriber> waiting) {
+  /** {@code isAlone} says of an island that no other can share its way. */
+ Round(Transport transport, List<FeedSubscriber> waiting, Predicate<String> isAlone) { this.isAlone = isAlone;
     this.transport = transport;
     this.waiting = waiting;
   }
@@ -26,7 +28,7 @@ final class Round {
   boolean hasRoom(FeedSubscriber subscriber, SessionStream lane) {
     return hasOwnRoom(subscriber, lane)
         || (waiting.size() > 1
-            && !subscriber.pipeline.isOverfull()
+            && !subscriber.pipeline.isOverfull() && !isAlone.test(subscriber.island)
             && transport
                 .way(subscriber.island, lane.channel)
                 .filter(way -> waysWithRoom.computeIfAbsent(lane, this::findWays).contains(way))
