@@ -113,7 +113,7 @@ def _finite(value: Any) -> Any:
 
 def print_json(figures: Figures) -> None:
     """A latency that is infinite, because too many were never answered, becomes null."""
-    print(json.dumps(_finite(figures)))
+    print(json.dumps(_finite(figures)), flush=True)
 
 
 def report(figures: Figures) -> None:

@@ -1,0 +1,95 @@
+"""A fleet's hosts. They know every version of every zone, and check each answer and ticket."""
+
+import json
+import random
+from bisect import bisect_right
+from typing import Any
+
+from harness.lab import call
+from harness.machine import Failure
+
+EDITS_A_CALL = 500
+
+
+class Zone:
+    """For each host, its address from each serial on."""
+
+    def __init__(self, apex: str, names: int, draw: random.Random) -> None:
+        self.apex, self.draw, self.serial = apex, draw, 1
+        self.hosts = [[(1, self._address())] for _ in range(names)]
+
+    def _address(self) -> str:
+        parts = (self.serial >> 8 & 255, self.serial & 255, *self.draw.randbytes(2))
+        return ".".join(map(str, parts))
+
+    def any_host(self) -> int:
+        """A few hosts are far busier than the rest."""
+        return int((len(self.hosts) + 1) ** self.draw.random()) - 1
+
+    def record(self, host: int, serial: int) -> str:
+        versions = self.hosts[host]
+        _, address = versions[bisect_right(versions, serial, key=lambda each: each[0]) - 1]
+        return f"h{host}.{self.apex} 300 IN A {address}"
+
+    def text(self) -> str:
+        head = f"$ORIGIN {self.apex}\n@ 300 SOA ns root 1 60 60 60 60\n@ 300 NS ns.example.\n"
+        return head + "".join(f"{self.record(host, 1)}\n" for host in range(len(self.hosts)))
+
+    def edit(self, url: str, token: str, count: int = 1) -> None:
+        for done in range(0, count, EDITS_A_CALL):
+            lines = [self._next_edit() for _ in range(min(EDITS_A_CALL, count - done))]
+            reply = call(f"{url}/v1/updates", "".join(lines).encode(), token, 90)
+            if reply["serials"] != {self.apex: self.serial}:
+                raise Failure(f"{self.apex} should be at {self.serial}: {reply}")
+
+    def _next_edit(self) -> str:
+        host = self.any_host()
+        self.serial += 1
+        self.hosts[host].append((self.serial, self._address()))
+        old, new = (self.record(host, self.serial - back) for back in (1, 0))
+        return json.dumps({"zone": self.apex, "delete": [old], "add": [new]}) + "\n"
+
+
+class Host:
+    """A client of one gateway. It asks one thing at a time, so its serials must never go back."""
+
+    def __init__(self, island: str, url: str) -> None:
+        self.island, self.url = island, url
+        self.serials: dict[str, int] = {}
+        self.pending: dict[str, tuple[Zone, int]] = {}
+        self.answers = self.tickets = 0
+        self.faults: list[str] = []
+
+    def ask(self, zone: Zone, host: int | None = None) -> int:
+        """The serial of the answer, or 0 for a ticket."""
+        host = zone.any_host() if host is None else host
+        reply = call(f"{self.url}/v1/lookup?name=h{host}.{zone.apex}&type=A")
+        if reply["status"] == "pending":
+            self.pending[reply["ticket"]] = zone, host
+            return 0
+        return self._judge(zone, host, reply)
+
+    def has(self, zone: Zone) -> bool:
+        return self.ask(zone) == zone.serial
+
+    def is_answered(self) -> bool:
+        """Reads the inbox, in which each ticket must come once."""
+        for answer in call(f"{self.url}/v1/inbox?after={self.tickets}")["answers"]:
+            self.tickets += 1
+            asked = self.pending.pop(answer["ticket"], None)
+            if asked is None or answer["seq"] != self.tickets:
+                self.faults.append(f"{self.island}'s inbox has {answer} out of turn")
+            else:
+                self._judge(*asked, answer)
+        return not self.pending
+
+    def _judge(self, zone: Zone, host: int, answer: Any) -> int:
+        self.answers += 1
+        serial = int(answer.get("serial", 0))
+        records = [" ".join(each.split()) for each in answer.get("records", [])]
+        if not self.serials.get(zone.apex, 1) <= serial <= zone.serial:
+            self.faults.append(f"{self.island} shows a serial out of order: {answer}")
+        elif records != [zone.record(host, serial)]:
+            self.faults.append(f"{self.island} has a wrong answer for h{host}: {answer}")
+        self.serials[zone.apex] = serial
+        return serial
