@@ -32,12 +32,20 @@ final class RocksSettings {
   static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
   private static final long MIB = 1 << 20;
+
+  /**
+   * The unit of the cache and the write buffers. A small machine, whose heap is small, gets a
+   * quarter.
+   */
+  private static final long BUFFER_UNIT =
+      Runtime.getRuntime().maxMemory() <= 256 * MIB ? MIB / 4 : MIB;
+
   private static final int LARGE_VALUE_BYTES = 4 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(RocksSettings.class);
 
   /** Created on first use, after the library has loaded, and kept for the life of the process. */
   private static final class Shared {
-    static final Cache CACHE = new LRUCache(16 * MIB, 2, false, 0.5);
+    static final Cache CACHE = new LRUCache(16 * BUFFER_UNIT, 2, false, 0.5);
     static final BloomFilter FILTER = new BloomFilter(10);
   }
 
@@ -112,7 +120,7 @@ final class RocksSettings {
               marked
                   ? WALRecoveryMode.PointInTimeRecovery
                   : WALRecoveryMode.TolerateCorruptedTailRecords)
-          .setWriteBufferSize(4 * MIB)
+          .setWriteBufferSize(4 * BUFFER_UNIT)
           .setCompressionType(CompressionType.NO_COMPRESSION);
     }
   }
@@ -122,7 +130,7 @@ final class RocksSettings {
     return common(new Options(), tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
         // It is opened only as a saved copy, which has no torn end to forgive.
         .setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency)
-        .setWriteBufferSize(8 * MIB)
+        .setWriteBufferSize(8 * BUFFER_UNIT)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.03)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)

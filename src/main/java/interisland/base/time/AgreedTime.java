@@ -41,9 +41,13 @@ public record AgreedTime(
    * Whether a gateway's clock has jumped since it last reported, or a long time went unreported.
    */
   public boolean isSteppedBy(Reading reading) {
-    long reported = clocks.getOrDefault(reading.node, offset);
-    return reading.elapsed > elapsed + reading.tolerance
-        || Math.abs(reading.offset - reported) > reading.tolerance / 3;
+    return reading.elapsed > elapsed + reading.tolerance || hasJumped(reading);
+  }
+
+  /** Whether a gateway's clock has jumped since it last reported. */
+  public boolean hasJumped(Reading reading) {
+    return Math.abs(reading.offset - clocks.getOrDefault(reading.node, offset))
+        > reading.tolerance / 3;
   }
 
   public AgreedTime after(Reading reading, List<String> voters) {

@@ -30,9 +30,14 @@ public interface Loop extends Executor {
    */
   default void requireTurn() {}
 
+  /** Runs the task once after about this real pause, together with others that are due then. */
+  default void soon(long pauseMs, Runnable task) {
+    schedule(pauseMs, task);
+  }
+
   /** Runs the task for the life of the loop, with about this real pause before each run. */
   default void repeat(long pauseMs, Runnable task) {
-    schedule(
+    soon(
         pauseMs,
         () -> {
           task.run();

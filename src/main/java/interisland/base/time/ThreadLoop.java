@@ -83,14 +83,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
    * of their thread. A run that is late is still followed by at least half the pause.
    */
   @Override
-  public void repeat(long pauseMs, Runnable task) {
-    Runnable round =
-        () -> {
-          task.run();
-          repeat(pauseMs, task);
-        };
+  public void soon(long pauseMs, Runnable task) {
     long now = sinceStart();
-    setTimer(now + untilGrid(now, TimeUnit.MILLISECONDS.toNanos(pauseMs)), round);
+    setTimer(now + untilGrid(now, TimeUnit.MILLISECONDS.toNanos(pauseMs)), task);
   }
 
   /** The time until the multiple of the pause that is nearest to a whole pause from now. */

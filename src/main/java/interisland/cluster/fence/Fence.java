@@ -29,6 +29,7 @@ public final class Fence implements Views {
   public static final int MAX_PASSED_BYTES = 8192;
 
   private static final long BEAT_MS = 100;
+  private static final long LONE_BEAT_MS = 1000;
   private static final long RECHECK_MS = 10;
 
   private final Loop loop;
@@ -71,7 +72,7 @@ public final class Fence implements Views {
             new DatagramPacker(FenceMessage.Kind.QUERIES, loop, network, wire),
             random.nextLong());
     this.answers = new DatagramPacker(FenceMessage.Kind.ANSWERS, loop, network, wire);
-    loop.repeat(BEAT_MS, this::beat);
+    loop.soon(BEAT_MS, this::beatOn);
   }
 
   /** Takes each new view, in order, from the state loop. */
@@ -255,6 +256,12 @@ public final class Fence implements Views {
   }
 
   @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
+  private void beatOn() {
+    beat();
+    boolean alone = register.offer() != null && register.peers().isEmpty();
+    loop.soon(alone ? LONE_BEAT_MS : BEAT_MS, this::beatOn);
+  }
+
   private void beat() {
     Register.Offer offer = register.offer();
     if (offer == null) {

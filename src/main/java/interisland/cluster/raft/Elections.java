@@ -27,6 +27,9 @@ final class Elections {
   /** Each heartbeat wakes every node, which is most of an idle island's work. */
   private static final long IDLE_BEAT_MILLIS = 1700;
 
+  /** For an idle leader with no other member. */
+  private static final long LONE_BEAT_MILLIS = 10_000;
+
   /** Within {@link RaftClock}'s longest step. */
   private static final long LOOK_MILLIS = 1300;
 
@@ -152,7 +155,9 @@ final class Elections {
     if (state.leaderState() != null) {
       boolean idle = lastAtBeat == state.log().lastLogOrSnapshotIndex();
       lastAtBeat = state.log().lastLogOrSnapshotIndex();
-      return idle ? IDLE_BEAT_MILLIS : BEAT_MILLIS;
+      return !idle
+          ? BEAT_MILLIS
+          : state.remoteMembers().isEmpty() ? LONE_BEAT_MILLIS : IDLE_BEAT_MILLIS;
     }
     long overdueAt =
         leaderHeardAt + TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());

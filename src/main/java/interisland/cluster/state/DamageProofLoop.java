@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
  * the process. The store has reported it, so the node goes back to its checkpoint, and every
  * subject reloads.
  */
-record DamageProofLoop(Loop loop) implements Loop {
+record DamageProofLoop(Loop loop, Doze doze) implements Loop {
   private static final Logger LOG = LoggerFactory.getLogger(DamageProofLoop.class);
 
   @Override
@@ -40,7 +40,7 @@ record DamageProofLoop(Loop loop) implements Loop {
 
   @Override
   public void repeat(long pauseMs, Runnable task) {
-    loop.repeat(pauseMs, guarded(task));
+    doze.repeat(pauseMs, guarded(task));
   }
 
   private static Runnable guarded(Runnable task) {

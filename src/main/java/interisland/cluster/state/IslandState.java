@@ -58,6 +58,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private final List<Runnable> flushes = new ArrayList<>();
   private final List<Runnable> reloads = new ArrayList<>();
   private final Quarantine quarantine;
+  private final Doze doze;
   private final Timekeeper timekeeper = new Timekeeper(this);
   private volatile long epoch;
   private long position;
@@ -81,9 +82,10 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     this.store = store;
     this.zones = zones;
     this.log = log;
+    doze = new Doze(node.loop());
     this.node =
         new Surroundings(
-            new DamageProofLoop(node.loop()), node.background(), node.clock(), node.alarms());
+            new DamageProofLoop(node.loop(), doze), node.background(), node.clock(), node.alarms());
     this.publisher = publisher;
     quarantine = new Quarantine(node.loop()::nanos);
     this.view = new View(0, List.of(), zones.snapshot());
@@ -210,6 +212,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes) {
     C command = Cbor.decode(bytes, 1 + Long.BYTES, subject.commands());
     quarantine.applying(position, command.getClass());
+    doze.stir();
     return subject.apply(command);
   }
 

@@ -28,7 +28,16 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface ClockCommand extends Command<Long> {}
 
-  record Report(AgreedTime.Reading reading) implements ClockCommand {}
+  sealed interface WithReading extends ClockCommand {
+    AgreedTime.Reading reading();
+  }
+
+  record Report(AgreedTime.Reading reading) implements WithReading {}
+
+  /**
+   * A report from a gateway that is alone, and has watched all the time since its last one pass.
+   */
+  record RestedReport(AgreedTime.Reading reading) implements WithReading {}
 
   /** A clock's mission time, from a gateway that knows of no agreed time yet. */
   record FirstReport(String node, long now) implements ClockCommand {}
@@ -44,6 +53,12 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private static final long LOOK_MS = 500;
   private static final long DOUBT_LOOK_MS = 10;
 
+  /**
+   * An idle gateway with no peers reports after so many tolerances, five minutes, to spare its
+   * disk.
+   */
+  private static final int TOLERANCES_OF_REST = 10;
+
   /** Time for a majority that starts together to report. */
   private static final long STARTING_MS = 5000;
 
@@ -57,6 +72,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private long toleranceMs = AgreedTime.TOLERANCE_MS;
   private @Nullable Own own;
   private volatile @Nullable Own reporting;
+
+  /** The elapsed time up to which this gateway has run without a break, and without reporting. */
+  private volatile long restedUntil;
 
   /** Whether this machine's clock has been found behind the island's time. */
   private boolean wasBehind;
@@ -95,7 +113,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
       node.clock.joined();
       reporting = node;
       reportIfDue();
-      state.loop().repeat(LOOK_MS, this::reportIfDue);
+      state.loop().repeat(LOOK_MS, () -> look(node));
       state
           .loop()
           .schedule(
@@ -133,6 +151,22 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     return elapsed() - spanMs >= upgradedAt;
   }
 
+  private void look(Own node) {
+    AgreedTime known = agreed;
+    AgreedTime.Reading reading = node.clock.read(node.node);
+    if (known != null
+        && voters().equals(List.of(node.node))
+        && known.clocks().containsKey(node.node)
+        && !known.hasJumped(reading)
+        && !node.clock.isInDoubt()
+        && reading.elapsed() - Math.max(restedUntil, known.elapsed()) <= reading.tolerance()
+        && reading.elapsed() - known.elapsed() < TOLERANCES_OF_REST * reading.tolerance()) {
+      restedUntil = reading.elapsed();
+    } else {
+      reportIfDue();
+    }
+  }
+
   /** Any thread may call. It goes before each command, so that none is stamped with an old time. */
   @SuppressWarnings("FutureReturnValueIgnored") // a report that failed is still due
   void reportIfDue() {
@@ -155,7 +189,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
           .propose(
               first
                   ? new FirstReport(node.node, reading.elapsed() + reading.offset())
-                  : new Report(reading))
+                  : reading.elapsed() - restedUntil <= reading.tolerance()
+                      ? new RestedReport(reading)
+                      : new Report(reading))
           .whenComplete((_, _) -> inFlight.compareAndSet(reading, null));
     }
   }
@@ -237,8 +273,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     AgreedTime known = agreed;
     AgreedTime next =
         switch (command) {
-          case Report(AgreedTime.Reading reading) ->
-              (known == null ? AgreedTime.from(reading.elapsed()) : known).after(reading, voters());
+          case WithReading report ->
+              (known == null ? AgreedTime.from(report.reading().elapsed()) : known)
+                  .after(report.reading(), voters());
           case FirstReport report -> known == null ? begin(report) : known;
           case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
         };
@@ -249,9 +286,13 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     if (known != null) {
       SetBack.between(known, next, toleranceMs).ifPresent(state::setBack);
     }
-    if (command instanceof Report report) {
-      count(report.reading, next);
-      if (known != null && known.isSteppedBy(report.reading)) {
+    if (command instanceof WithReading report) {
+      AgreedTime.Reading reading = report.reading();
+      count(reading, next);
+      if (known != null
+          && (report instanceof RestedReport
+              ? known.hasJumped(reading)
+              : known.isSteppedBy(reading))) {
         state.interrupted();
       }
     }

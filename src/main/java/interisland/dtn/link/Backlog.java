@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.MissionClock;
 import interisland.federation.plan.Leg;
-import interisland.federation.plan.Plan;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;

@@ -1,7 +1,4 @@
 package interisland.dtn.link;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import java.util.NavigableMap;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
@@ -16,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,7 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Moves packets between one party's custody and its neighbours'. Every node of the party receives;
@@ -81,9 +80,9 @@ public final class Link {
   private static final int MAX_ASTRAY = 512;
 
   /** Idle neighbours that are tidied in turn, each time. */
- private static final int TIDIED_IN_TURN = 64;
+  private static final int TIDIED_IN_TURN = 64;
 
- /** Symbols that all large spans hold together: about 180 MB. */
+  /** Symbols that all large spans hold together: about 180 MB. */
   private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
 
   private final Surroundings node;
@@ -95,8 +94,11 @@ public final class Link {
   private final BundleFraming envelopes;
   private final NavigableMap<String, Neighbour> neighbours = new TreeMap<>();
 
-  /** The neighbours that were visited or heard since the last {@link #tidy}, or hold much memory. */
+  /**
+   * The neighbours that were visited or heard since the last {@link #tidy}, or hold much memory.
+   */
   private final Set<Neighbour> untidy = new LinkedHashSet<>();
+
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
@@ -105,7 +107,8 @@ public final class Link {
   private Topology topology;
   private Progress progress = Progress.none();
   private List<String> reportedSilent = List.of();
-  private String lastTidied = ""; private boolean leading;
+  private String lastTidied = "";
+  private boolean leading;
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
 
@@ -246,7 +249,8 @@ public final class Link {
     if (opened == null) {
       return Optional.empty();
     }
-    Neighbour neighbour = neighbour(opened.neighbour()); untidy.add(neighbour);
+    Neighbour neighbour = neighbour(opened.neighbour());
+    untidy.add(neighbour);
     try {
       neighbour.receive(opened.frame(), opened.tag(), datagram.length, now);
     } catch (MalformedException e) {
@@ -411,7 +415,8 @@ public final class Link {
 
   /** Returns whether anything can be sent to the neighbour. */
   private boolean prepare(Neighbour neighbour, long now) {
-    untidy.add(neighbour); List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
+    untidy.add(neighbour);
+    List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
       neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
     }
@@ -495,7 +500,8 @@ public final class Link {
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
     for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
-      lastTidied = Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
+      lastTidied =
+          Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
       untidy.add(neighbour(lastTidied));
     }
     for (Neighbour neighbour : untidy) {
@@ -505,7 +511,7 @@ public final class Link {
     }
     untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
-if (leading) {
+    if (leading) {
       reportProgress();
       backlog.retryUnrouted();
       tickIn(0);
@@ -527,7 +533,7 @@ if (leading) {
 
   private void shareMemory() {
     List<Span> large = untidy.stream().flatMap(Neighbour::largeSpans).toList();
-large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
+    large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
   }
 
   private void reportProgress() {

@@ -97,10 +97,11 @@ final class Neighbour {
   }
 
   Stream<Span> largeSpans() {
- return Stream.concat(sender.spans(), receiver.spans()).filter(span -> span.size() >= Encoder.MAX_WINDOW);
-}
+    return Stream.concat(sender.spans(), receiver.spans())
+        .filter(span -> span.size() >= Encoder.MAX_WINDOW);
+  }
 
- boolean hasWork() {
+  boolean hasWork() {
     return receiver.hasWork() || sender.hasWork();
   }
 

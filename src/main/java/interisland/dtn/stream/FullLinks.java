@@ -1,12 +1,13 @@
 package interisland.dtn.stream;
-import java.util.Map;
+
 import interisland.base.time.Loop;
 import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The channels that were lately found to have no room. Writers ask again in every turn, and with
- * many islands that would be most of the leader's work. A full channel has seconds of packets queued,
- * so its link does not idle meanwhile. The state loop owns it.
+ * many islands that would be most of the leader's work. A full channel has seconds of packets
+ * queued, so its link does not idle meanwhile. The state loop owns it.
  */
 final class FullLinks {
   private static final int FEW_ISLANDS = 32;
@@ -29,7 +30,8 @@ final class FullLinks {
 
   void add(String island, Transport.Channel channel, int islands) {
     if (islands > FEW_ISLANDS) {
-      until.put(new Way(island, channel), loop.nanos() + Math.min(MAX_NANOS, islands * NANOS_AN_ISLAND));
+      until.put(
+          new Way(island, channel), loop.nanos() + Math.min(MAX_NANOS, islands * NANOS_AN_ISLAND));
     }
   }
 }

@@ -67,7 +67,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private final StreamTable correspondents;
   private final StreamState mail;
   private final Multicast circulars;
-  private final LinkMeter meter; private final FullLinks fullLinks;
+  private final LinkMeter meter;
+  private final FullLinks fullLinks;
   private volatile @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
@@ -98,7 +99,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
-    this.fullLinks = new FullLinks(replica.loop()); this.meter = new LinkMeter(replica);
+    this.fullLinks = new FullLinks(replica.loop());
+    this.meter = new LinkMeter(replica);
     this.circulars = new Multicast(mail, correspondents);
   }
 

@@ -52,7 +52,7 @@ public final class Plan {
   }
 
   /** Whether the hub is the leaf's only neighbour. */
- public boolean isLeafOf(String leaf, String hub) {
+  public boolean isLeafOf(String leaf, String hub) {
     SortedSet<String> all = neighbours.get(leaf);
     return all != null && all.size() == 1 && all.contains(hub);
   }

@@ -39,7 +39,8 @@ public final class Keyring {
   private final Map<String, List<Integer>> retired;
   private final Map<String, List<PublicPartyKey>> publicKeys;
   private final Map<Pair, Optional<PairKey>> pairs;
-  private final Map<String, Optional<PairKey>> outward = new ConcurrentHashMap<>(); private final List<Keyring> voices;
+  private final Map<String, Optional<PairKey>> outward = new ConcurrentHashMap<>();
+  private final List<Keyring> voices;
 
   /**
    * Makes a party's keyring.
@@ -236,7 +237,9 @@ public final class Keyring {
 
   private Optional<PairKey> outward(String to) {
     List<PublicPartyKey> theirs = keysOf(to);
-    return theirs.isEmpty() ? Optional.empty() : outward.computeIfAbsent(to, _ -> pair(speaking, to, theirs.getLast(), true));
+    return theirs.isEmpty()
+        ? Optional.empty()
+        : outward.computeIfAbsent(to, _ -> pair(speaking, to, theirs.getLast(), true));
   }
 
   private List<PairKey> inward(String from, byte[] startingWithIds) {

@@ -46,9 +46,7 @@ public record SiteStatus(
     List<SiteStatus> sites = new ArrayList<>();
     for (Party party : island.directory().federation().parties()) {
       String name = party.name();
-      if (party.kind() == Party.Kind.ISLAND
-          && !party.authority()
-          && plan.isLeafOf(name, self)) {
+      if (party.kind() == Party.Kind.ISLAND && !party.authority() && plan.isLeafOf(name, self)) {
         List<FeedStatus.Downstream> its = taken.getOrDefault(name, List.of());
         sites.add(
             new SiteStatus(

@@ -1,9 +1,9 @@
 package interisland.replication.feed;
-import interisland.federation.plan.Plan;
 
 import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.log.ReplicatedLog;
+import interisland.federation.plan.Plan;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -134,12 +134,18 @@ final class FeedSender {
     }
     List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
     waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
-    // The others wait for a message or an order, which wakes the feed. Our own is visited in every turn.
+    // The others wait for a message or an order, which wakes the feed. Our own is visited in every
+    // turn.
     waiting.stream()
         .filter(subscriber -> !feed.own && feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
     while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
-      Plan contacts = context.directory().routes().plan(); Round round = new Round(context.transport(), List.copyOf(waiting), island -> contacts.isLeafOf(island, context.island()));
+      Plan contacts = context.directory().routes().plan();
+      Round round =
+          new Round(
+              context.transport(),
+              List.copyOf(waiting),
+              island -> contacts.isLeafOf(island, context.island()));
       waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
       // Those that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =

@@ -1,5 +1,4 @@
 package interisland.replication.feed;
-import java.util.function.Predicate;
 
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.wire.SessionStream;
@@ -7,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -15,12 +15,14 @@ import java.util.stream.Collectors;
  * others until the backlog ended. The state loop owns it.
  */
 final class Round {
-  private final Transport transport; private final Predicate<String> isAlone;
+  private final Transport transport;
+  private final Predicate<String> isAlone;
   private final List<FeedSubscriber> waiting;
   private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
 
   /** {@code isAlone} says of an island that no other can share its way. */
- Round(Transport transport, List<FeedSubscriber> waiting, Predicate<String> isAlone) { this.isAlone = isAlone;
+  Round(Transport transport, List<FeedSubscriber> waiting, Predicate<String> isAlone) {
+    this.isAlone = isAlone;
     this.transport = transport;
     this.waiting = waiting;
   }
@@ -28,7 +30,8 @@ final class Round {
   boolean hasRoom(FeedSubscriber subscriber, SessionStream lane) {
     return hasOwnRoom(subscriber, lane)
         || (waiting.size() > 1
-            && !subscriber.pipeline.isOverfull() && !isAlone.test(subscriber.island)
+            && !subscriber.pipeline.isOverfull()
+            && !isAlone.test(subscriber.island)
             && transport
                 .way(subscriber.island, lane.channel)
                 .filter(way -> waysWithRoom.computeIfAbsent(lane, this::findWays).contains(way))
