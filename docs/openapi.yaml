@@ -193,6 +193,7 @@ paths:
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
+        - {name: local, in: query, schema: {type: boolean}, description: "Serve it at this island alone, under any name."}
         - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
         - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
@@ -633,6 +634,27 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites:
+    get:
+      summary: The sites around this island, those that have been behind longest first
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "The sites.", content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Site"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites/add:
+    post:
+      summary: Add a site with its link
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: address, in: query, required: true, schema: {type: string}, description: "The IP address and port at which it takes bundles."}
+      requestBody:
+        description: "One party, and its contacts with this island."
+        content: {application/json: {schema: {$ref: "#/components/schemas/Federation"}}}
+      responses:
+        "200": {description: "The federation that the site starts from.", content: {application/json: {schema: {$ref: "#/components/schemas/Federation"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/keys/rotate:
     post:
       summary: Announce a new key
@@ -1045,6 +1067,7 @@ components:
         cluster: {$ref: "#/components/schemas/Cluster"}
         feeds: {type: object}
         post: {type: object}
+        sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
     ZoneStatus:
       type: object
       properties:
@@ -1167,6 +1190,16 @@ components:
         plan_version: {type: integer}
         parties: {type: integer}
         neighbours_behind: {type: array, items: {type: string}}
+        party: {type: string, description: "Whose directory it is."}
+    Site:
+      type: object
+      properties:
+        site: {type: string}
+        silent: {type: boolean}
+        heard_at: {type: integer, description: "Mission milliseconds, or 0."}
+        behind_since: {type: [integer, "null"], description: "Since when it has lacked changes without confirming any."}
+        backlog_bytes: {type: integer}
+        month_bytes: {type: integer}
     Followed:
       type: object
       properties:

@@ -1,0 +1,119 @@
+package interisland.simulation;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import interisland.node.admin.SiteStatus;
+import interisland.base.store.Keyspace;
+import java.util.List;
+
+import static interisland.simulation.World.HOUR;
+import static interisland.simulation.World.MINUTE;
+import static interisland.simulation.World.SECOND;
+
+/** What a fleet costs, in bytes and rows. */
+class FleetTest {
+  @Test
+  void everyAnswerAndTicketOfADayIsRight() {
+    List<Map<String, Object>> events = new ArrayList<>();
+
+    new FleetDay(20, 100, 1, events::add).run(200);
+
+    assertThat((Long) events.getLast().get("tickets_answered")).isGreaterThan(40);
+  }
+
+  @Test
+  void aJoinCostsEachOtherLinkUnderAKilobyteEachWay() {
+    Fleet fleet = settled(40);
+    Site site = fleet.sites.getFirst();
+    long there = fleet.bytesTo(site);
+    long both = fleet.bytes(site);
+
+    Site novice = fleet.join();
+    fleet.world.run(20 * SECOND);
+
+    assertThat(fleet.bytesTo(site) - there).isLessThan(1000);
+    assertThat(fleet.bytes(site) - both).isLessThan(1500);
+    fleet.clients.ask(site.machines().getFirst(), Fleet.apex(novice.name()), 0);
+    fleet.await(List.of(site), fleet.clients::isAnswered, MINUTE);
+  }
+
+  @Test
+  void nothingIsQueuedForSitesThatAreOutOfReach() {
+    Fleet fleet = settled(20);
+    List<Site> cut = List.copyOf(fleet.sites);
+    cut.forEach(site -> fleet.cutOff(site, true));
+    fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+    var transport = fleet.leader().gateway().island().transport();
+    fleet.await(cut, site -> transport.silent().contains(site.name()), HOUR);
+    long held = fleet.world.await(transport.status()).heldPackets();
+
+    Site novice = fleet.join();
+    for (int i = 0; i < 20; i++) {
+      fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+      fleet.world.run(SECOND);
+    }
+
+    assertThat(fleet.world.await(transport.status()).heldPackets()).isLessThan(held + 10);
+    cut.forEach(site -> fleet.cutOff(site, false));
+    fleet.await(cut, site -> fleet.isCurrent(site) && knows(site, novice), HOUR);
+  }
+
+  @Test
+  void aBurstIsStoredOnceForAllSites() {
+    Fleet fleet = settled(15);
+    List<Site> thin = fleet.sites.stream().filter(site -> fleet.bitsPerSecond(site) < 10_000).toList();
+    long before = storedBytes(fleet);
+
+    fleet.edit(fleet.leader(), Fleet.SHARED, 4000);
+    fleet.world.run(6 * SECOND);
+    long stored = storedBytes(fleet) - before;
+
+    long sent = -fleet.bytesTo(thin.getLast());
+    fleet.await(fleet.sites, fleet::isCurrent, HOUR);
+    assertThat(stored).isLessThan(2 * (sent + fleet.bytesTo(thin.getLast())));
+  }
+
+  @Test
+  void theStatusSaysWhichSitesAreBehindSinceWhenAndKeepsTheirBytesPastALeader() {
+    Fleet fleet = settled(3);
+    Site away = fleet.sites.get(1);
+    fleet.world.run(5 * MINUTE);
+    long carried = fleet.bytes(away);
+    fleet.cutOff(away, true);
+    fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+    long changedAt = fleet.world.now();
+    fleet.leader().kill();
+    fleet.world.run(MINUTE);
+    fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+    fleet.world.run(MINUTE);
+
+    var island = fleet.leader().gateway().island();
+    List<SiteStatus> sites = SiteStatus.of(island, island.feeds().status());
+
+    assertThat(sites).extracting(SiteStatus::silent).containsExactly(true, false, false);
+    assertThat(sites.getFirst().site()).isEqualTo(away.name());
+    assertThat(sites.getFirst().behindSince()).isBetween(changedAt - SECOND, changedAt);
+    assertThat(sites.getFirst().monthBytes()).isBetween(carried / 2, carried);
+    assertThat(sites.get(1).behindSince()).isNull();
+  }
+
+  private static Fleet settled(int sites) {
+    Fleet fleet = new Fleet(sites, 100, 1, 1);
+    fleet.world.run(20 * SECOND);
+    return fleet;
+  }
+
+  private static boolean knows(Site site, Site other) {
+    return site.machines().getFirst().gateway().island().feeds().isIsland(other.name());
+  }
+
+  /** All that the transport has in the store. */
+  private static long storedBytes(Fleet fleet) {
+    AtomicLong bytes = new AtomicLong();
+    fleet.leader().gateway().island().state().store()
+        .scanPrefix(new byte[] {(byte) Keyspace.POST.code()}, (key, value) -> bytes.addAndGet(key.length + value.length) > 0);
+    return bytes.get();
+  }
+}
