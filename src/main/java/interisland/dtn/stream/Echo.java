@@ -13,6 +13,11 @@ import interisland.dtn.link.Ranges;
  * @param sinceMs the elapsed time from that packet's arrival until the writing
  */
 public record Echo(long elapsed, long sentAt, long sinceMs) {
+  private static final long SLACK_MS = 10_000;
+
+  /** In a fast lab the slack is a second of real time. */
+  private static final int SLACKS_A_TOLERANCE = 30;
+
   /** It proves nothing. */
   public static final Echo NONE = new Echo(0, 0, 0);
 
@@ -29,7 +34,7 @@ public record Echo(long elapsed, long sentAt, long sinceMs) {
    * so its reader then has to {@linkplain Transport#renewEcho begin a new round trip}.
    */
   public static boolean isDoubted(long stated, long writtenAfter, StateContext replica) {
-    return writtenAfter + replica.toleranceMs() / 3 < stated;
+    return stated - writtenAfter > Math.max(SLACK_MS, replica.toleranceMs() / SLACKS_A_TOLERANCE);
   }
 
   /** Reads a time or a duration, small enough that sums of a few do not overflow. */
