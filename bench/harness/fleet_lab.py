@@ -1,5 +1,6 @@
 """A fleet of real processes on this machine, driven through the product's commands and HTTP."""
 
+import hashlib
 import json
 import random
 import re
@@ -119,7 +120,8 @@ class FleetLab:
         await_true(f"{dead.name} to answer", lambda: dead.serial("hq."), 120)
 
     def set_link(self, site: Host, state: str) -> None:
-        call(f"{self.emulator}/v1/links/hq/{site.island}/{state}", b"", self.token)
+        token = hashlib.sha256(self.token.encode()).hexdigest()
+        call(f"{self.emulator}/v1/links/hq/{site.island}/{state}", b"", token)
 
     def link_bytes(self) -> dict[tuple[str, str], int]:
         return {(at["from"], at["to"]): at["bytes"] for at in call(f"{self.emulator}/v1/links")}

@@ -1,4 +1,5 @@
 package interisland.dtn.directory;
+import java.util.stream.Collectors;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
@@ -73,6 +74,11 @@ final class Gossip {
   private @Nullable Topology indexed;
   private SortedSet<String> neighbours = new TreeSet<>();
 
+  /** The neighbours that lack some of our log, while that ends at {@link #behindAt}. */
+  private SortedSet<String> behind = new TreeSet<>();
+
+  private long behindAt = GossipState.NOTHING;
+
   /**
    * Loads what the store has.
    *
@@ -141,10 +147,15 @@ final class Gossip {
 
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
-    return neighbours().stream().filter(name -> isBehind(peer(name))).toList();
+    SortedSet<String> all = neighbours();
+    if (behindAt != federationState.log.end()) {
+      behindAt = federationState.log.end();
+      behind = all.stream().filter(name -> isBehind(peer(name))).collect(Collectors.toCollection(TreeSet::new));
+    }
+    return List.copyOf(behind);
   }
 
-  private boolean isBehind(GossipState peer) {
+private boolean isBehind(GossipState peer) {
     return peer.has() < federationState.log.end();
   }
 
@@ -155,9 +166,7 @@ final class Gossip {
         .distinct()
         .filter(
             name ->
-                federationState.topology().knows(name)
-                    && isDue(peer(name), clock)
-                    && !isOutOfReach(name)
+                !isOutOfReach(name) && isDue(peer(name), clock) && federationState.topology().knows(name)
                     && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
@@ -350,7 +359,7 @@ final class Gossip {
   private SortedSet<String> neighbours() {
     Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
-      indexed = topology;
+      indexed = topology; behindAt = GossipState.NOTHING;
       neighbours = new TreeSet<>();
       Set<String> seen = new HashSet<>(List.of(federationState.self));
       for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
@@ -396,6 +405,11 @@ final class Gossip {
   }
 
   private void save(GossipState peer) {
+    if (isBehind(peer) && neighbours.contains(peer.name)) {
+      behind.add(peer.name);
+    } else {
+      behind.remove(peer.name);
+    }
     peers.put(peer.name, peer);
     federationState.store.put(
         Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));

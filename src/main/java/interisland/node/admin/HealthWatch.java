@@ -1,4 +1,5 @@
 package interisland.node.admin;
+import interisland.replication.feed.Pulse;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
@@ -130,24 +131,34 @@ public final class HealthWatch {
   }
 
   /** Only the leader runs the link. The others hear what it finds. */
+  private List<Alarm> judgeOthers(Island parts, Reach reach) {
+    if (parts.directory().federation().parties().size() == 1) {
+      return List.of();
+    }
+    var both =
+        CompletableFuture.completedFuture(parts)
+            .thenComposeAsync(
+                each -> {
+                  List<Pulse> pulses = each.feeds().pulses();
+                  return each.transport().status().thenApply(post -> Map.entry(post, pulses));
+                },
+                parts.state().loop());
+    var seen = Call.await(both, PATIENCE);
+    MissionClock clock = parts.state().clock();
+    long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
+    return reach.alarms(seen.getKey(), seen.getValue(), clock.now(), margin);
+  }
+
   private void judgeLinks() {
     Island parts = gateway.island();
-    MissionClock clock = parts.state().clock();
     if (gateway.cluster().role() != ReplicatedLog.Role.LEADER) {
       links.set(List.of());
       return;
     }
     Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
     try {
-      CompletableFuture<Island> here = CompletableFuture.completedFuture(parts);
-      Loop loop = parts.state().loop();
-      var pulses = here.thenApplyAsync(each -> each.feeds().pulses(), loop);
-      TransportStatus post =
-          Call.await(here.thenComposeAsync(each -> each.transport().status(), loop), PATIENCE);
-      long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
-      List<Alarm> found =
-          new ArrayList<>(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
-      found.addAll(judgeSignatures(parts, reach));
+      List<Alarm> found = new ArrayList<>(judgeOthers(parts, reach));
+found.addAll(judgeSignatures(parts, reach));
       links.set(found);
     } catch (Refusal busy) {
       LOG.debug("the links were not judged", busy);
@@ -157,7 +168,7 @@ public final class HealthWatch {
   private List<Alarm> judgeSignatures(Island parts, Reach reach) {
     List<SignatureExpiry.Signed> signed =
         SignatureExpiry.own(island, gateway.fence().latest().zones());
-    CompletableFuture<Set<Name>> hidden =
+    if (signed.isEmpty()) { return List.of(); } CompletableFuture<Set<Name>> hidden =
         CompletableFuture.supplyAsync(
             () ->
                 signed.stream()

@@ -460,15 +460,6 @@ final class Feed {
     holdings.flush();
     carriedHeads.flush();
     seals.flush();
-    copies.flush();
-    subscribers.forEach(
-        (island, subscriber) -> {
-          context
-              .store()
-              .put(
-                  FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(),
-                  Cbor.encode(subscriber.state));
-          subscriber.cursors.flush();
-        });
+    copies.flush(); subscribers.values().forEach(subscriber -> subscriber.flush(context.store(), origin));
   }
 }

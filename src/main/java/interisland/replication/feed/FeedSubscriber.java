@@ -1,4 +1,6 @@
 package interisland.replication.feed;
+import java.util.Arrays;
+import interisland.base.codec.Cbor;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -85,6 +87,9 @@ final class FeedSubscriber {
 
   private Choice choice;
 
+ /** The row as this object last wrote it. Most of a fleet's do not change between two flushes. */
+ private byte[] saved = {};
+
   FeedSubscriber(Store store, String origin, String island, State state) {
     this.island = island;
     this.state = state;
@@ -110,5 +115,14 @@ final class FeedSubscriber {
   void choose(List<ZonePattern> patterns) {
     choice = new Choice(patterns);
     state.patterns = choice.patterns();
+  }
+
+void flush(Store store, String origin) {
+    byte[] row = Cbor.encode(state);
+    if (!Arrays.equals(row, saved)) {
+      store.put(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(), row);
+      saved = row;
+    }
+    cursors.flush();
   }
 }
