@@ -1,16 +1,17 @@
 package interisland.simulation;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import static org.assertj.core.api.Assertions.assertThat;
-import interisland.node.admin.SiteStatus;
-import interisland.base.store.Keyspace;
-import java.util.List;
 
 import static interisland.simulation.World.HOUR;
 import static interisland.simulation.World.MINUTE;
 import static interisland.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.store.Keyspace;
+import interisland.node.admin.SiteStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 
 /** What a fleet costs, in bytes and rows. */
 class FleetTest {
@@ -63,7 +64,8 @@ class FleetTest {
   @Test
   void aBurstIsStoredOnceForAllSites() {
     Fleet fleet = settled(15);
-    List<Site> thin = fleet.sites.stream().filter(site -> fleet.bitsPerSecond(site) < 10_000).toList();
+    List<Site> thin =
+        fleet.sites.stream().filter(site -> fleet.bitsPerSecond(site) < 10_000).toList();
     long before = storedBytes(fleet);
 
     fleet.edit(fleet.leader(), Fleet.SHARED, 4000);
@@ -112,8 +114,15 @@ class FleetTest {
   /** All that the transport has in the store. */
   private static long storedBytes(Fleet fleet) {
     AtomicLong bytes = new AtomicLong();
-    fleet.leader().gateway().island().state().store()
-        .scanPrefix(new byte[] {(byte) Keyspace.POST.code()}, (key, value) -> bytes.addAndGet(key.length + value.length) > 0);
+    fleet
+        .leader()
+        .gateway()
+        .island()
+        .state()
+        .store()
+        .scanPrefix(
+            new byte[] {(byte) Keyspace.POST.code()},
+            (key, value) -> bytes.addAndGet(key.length + value.length) > 0);
     return bytes.get();
   }
 }

@@ -1,5 +1,4 @@
 package interisland.dtn.directory;
-import java.util.stream.Collectors;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,12 +150,15 @@ final class Gossip {
     SortedSet<String> all = neighbours();
     if (behindAt != federationState.log.end()) {
       behindAt = federationState.log.end();
-      behind = all.stream().filter(name -> isBehind(peer(name))).collect(Collectors.toCollection(TreeSet::new));
+      behind =
+          all.stream()
+              .filter(name -> isBehind(peer(name)))
+              .collect(Collectors.toCollection(TreeSet::new));
     }
     return List.copyOf(behind);
   }
 
-private boolean isBehind(GossipState peer) {
+  private boolean isBehind(GossipState peer) {
     return peer.has() < federationState.log.end();
   }
 
@@ -166,7 +169,9 @@ private boolean isBehind(GossipState peer) {
         .distinct()
         .filter(
             name ->
-                !isOutOfReach(name) && isDue(peer(name), clock) && federationState.topology().knows(name)
+                !isOutOfReach(name)
+                    && isDue(peer(name), clock)
+                    && federationState.topology().knows(name)
                     && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
@@ -359,7 +364,8 @@ private boolean isBehind(GossipState peer) {
   private SortedSet<String> neighbours() {
     Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
-      indexed = topology; behindAt = GossipState.NOTHING;
+      indexed = topology;
+      behindAt = GossipState.NOTHING;
       neighbours = new TreeSet<>();
       Set<String> seen = new HashSet<>(List.of(federationState.self));
       for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {

@@ -1,5 +1,4 @@
 package interisland.node.admin;
-import interisland.replication.feed.Pulse;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
@@ -7,14 +6,13 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
-import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.dns.Name;
-import interisland.dtn.stream.TransportStatus;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
+import interisland.replication.feed.Pulse;
 import interisland.serve.http.Call;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,7 +156,7 @@ public final class HealthWatch {
     Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
     try {
       List<Alarm> found = new ArrayList<>(judgeOthers(parts, reach));
-found.addAll(judgeSignatures(parts, reach));
+      found.addAll(judgeSignatures(parts, reach));
       links.set(found);
     } catch (Refusal busy) {
       LOG.debug("the links were not judged", busy);
@@ -168,7 +166,10 @@ found.addAll(judgeSignatures(parts, reach));
   private List<Alarm> judgeSignatures(Island parts, Reach reach) {
     List<SignatureExpiry.Signed> signed =
         SignatureExpiry.own(island, gateway.fence().latest().zones());
-    if (signed.isEmpty()) { return List.of(); } CompletableFuture<Set<Name>> hidden =
+    if (signed.isEmpty()) {
+      return List.of();
+    }
+    CompletableFuture<Set<Name>> hidden =
         CompletableFuture.supplyAsync(
             () ->
                 signed.stream()

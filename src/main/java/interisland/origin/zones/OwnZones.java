@@ -39,8 +39,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   static final int LOADED = 5;
   static final int NO_UPDATES = 6;
 
-  /** About five minutes. */
-  private static final int TURNS_A_LOOK = 3000;
+  private static final long LOOK_PAUSE_NANOS = Duration.ofMinutes(5).toNanos();
 
   private final StateContext replica;
   private final OwnSerials serials;
@@ -51,7 +50,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private final Uploads uploads;
   private @Nullable LocalPlaces localPlaces;
   private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
-  private long turns;
+  private long lookedAt;
 
   public OwnZones(
       StateContext replica,
@@ -61,6 +60,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
       Predicate<Name> followsPrimary) {
     this.followsPrimary = followsPrimary;
     this.replica = replica;
+    lookedAt = replica.loop().nanos();
     serials = new OwnSerials(replica, ledger);
     lastUpdates = new LastUpdates(replica.store());
     uploads = new Uploads(replica, apex -> key(UPLOADS, apex), apex -> key(PARTS, apex));
@@ -126,9 +126,10 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // the next look tries again
   public void lead() {
-    if (++turns % TURNS_A_LOOK != 0) {
+    if (replica.loop().nanos() - lookedAt < LOOK_PAUSE_NANOS) {
       return;
     }
+    lookedAt = replica.loop().nanos();
     Set<OwnZoneCommand.Abandon> before = lastSeen;
     lastSeen = new LinkedHashSet<>();
     byte[] table = Keyspace.OWN_ZONES.key(UPLOADS).toBytes();

@@ -460,6 +460,7 @@ final class Feed {
     holdings.flush();
     carriedHeads.flush();
     seals.flush();
-    copies.flush(); subscribers.values().forEach(subscriber -> subscriber.flush(context.store(), origin));
+    copies.flush();
+    subscribers.values().forEach(subscriber -> subscriber.flush(context.store(), origin));
   }
 }

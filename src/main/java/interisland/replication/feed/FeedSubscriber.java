@@ -1,10 +1,9 @@
 package interisland.replication.feed;
-import java.util.Arrays;
-import interisland.base.codec.Cbor;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -13,6 +12,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.StoredMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
@@ -87,8 +87,8 @@ final class FeedSubscriber {
 
   private Choice choice;
 
- /** The row as this object last wrote it. Most of a fleet's do not change between two flushes. */
- private byte[] saved = {};
+  /** The row as this object last wrote it. Most of a fleet's do not change between two flushes. */
+  private byte[] saved = {};
 
   FeedSubscriber(Store store, String origin, String island, State state) {
     this.island = island;
@@ -117,7 +117,7 @@ final class FeedSubscriber {
     state.patterns = choice.patterns();
   }
 
-void flush(Store store, String origin) {
+  void flush(Store store, String origin) {
     byte[] row = Cbor.encode(state);
     if (!Arrays.equals(row, saved)) {
       store.put(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(), row);

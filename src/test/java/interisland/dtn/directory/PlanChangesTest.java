@@ -1,14 +1,15 @@
 package interisland.dtn.directory;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import interisland.federation.Party;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import interisland.federation.Federation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.federation.plan.Contact;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plan that is large enough to be stated link by link. */
 class PlanChangesTest {
@@ -27,7 +28,8 @@ class PlanChangesTest {
     for (int step = 0; step < 40; step++) {
       FederationState authority = parties.book(parties.random.nextInt(2));
       List<Contact> plan = new ArrayList<>(authority.federation().contacts());
-      List<Contact> link = Parties.link(10 + parties.random.nextInt(3), 20 + parties.random.nextInt(2));
+      List<Contact> link =
+          Parties.link(10 + parties.random.nextInt(3), 20 + parties.random.nextInt(2));
       // An order that changes nothing states the whole plan.
       if (parties.random.nextInt(5) > 0 && !plan.removeAll(link)) {
         plan.addAll(link);
@@ -43,7 +45,8 @@ class PlanChangesTest {
 
     Federation agreed = parties.book(0).federation();
     for (int i = 1; i < COUNT; i++) {
-      assertThat(parties.book(i).federation().contacts()).containsExactlyInAnyOrderElementsOf(agreed.contacts());
+      assertThat(parties.book(i).federation().contacts())
+          .containsExactlyInAnyOrderElementsOf(agreed.contacts());
       assertThat(parties.book(i).federation().versions()).isEqualTo(agreed.versions());
       assertThat(parties.book(i).alarms.active()).isEmpty();
     }
@@ -60,7 +63,9 @@ class PlanChangesTest {
 
     parties.assertAgreed();
     assertThat(parties.book(0).federation().version(Statement.PLAN)).isZero();
-    assertThat(parties.packets).as("a statement and its acknowledgement").isEqualTo(2 * (COUNT - 1));
+    assertThat(parties.packets)
+        .as("a statement and its acknowledgement")
+        .isEqualTo(2 * (COUNT - 1));
   }
 
   @Test

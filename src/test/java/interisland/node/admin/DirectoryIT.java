@@ -100,14 +100,22 @@ class DirectoryIT {
       int[] ports = IntStream.generate(FreePorts::next).limit(4).toArray();
       String options =
           "--out=%s --host=127.0.0.1 --headquarters=%s --bits-per-s=256000 --replicate=earth. --dns-port=%d --http-port=%d --peer-port=%d --link-port=%d"
-              .formatted(site, Addresses.format(NodeConfig.read(earth).link()), ports[0], ports[1], ports[2], ports[3]);
+              .formatted(
+                  site,
+                  Addresses.format(NodeConfig.read(earth).link()),
+                  ports[0],
+                  ports[1],
+                  ports[2],
+                  ports[3]);
       Object[] add = ("site add shop " + options).split(" ");
       assertThat(at(lab, "tharsis", add).err()).contains("no authority");
       assertThat(site.resolve("secrets.toml")).doesNotExist();
       assertThat(at(lab, "earth", add).ok()).contains("node shop-1.toml --form");
       assertThat(at(lab, "earth", add).err()).contains("already in the federation");
       Path reverse =
-          Files.writeString(site.resolve("reverse"), "$ORIGIN 168.192.in-addr.arpa.\n@ 60 SOA ns.shop. root.shop. 1 60 60 60 60\n@ 60 NS ns.shop.\n1.0 60 PTR till.shop.\n");
+          Files.writeString(
+              site.resolve("reverse"),
+              "$ORIGIN 168.192.in-addr.arpa.\n@ 60 SOA ns.shop. root.shop. 1 60 60 60 60\n@ 60 NS ns.shop.\n1.0 60 PTR till.shop.\n");
       String server = "--server=127.0.0.1:" + ports[1];
       String token = "--token-file=" + site.resolve("operator.token");
       for (int start = 0; start < 2; start++) {
@@ -119,12 +127,16 @@ class DirectoryIT {
         try {
           String name = "start" + start + ".earth.";
           at(lab, "earth", "update", "--zone", "earth.", "--add", name + " 60 A 10.0.0.7").ok();
-          eventually(() -> assertThat(Shell.interisland("lookup", name, server).ok()).contains("10.0.0.7"));
+          eventually(
+              () ->
+                  assertThat(Shell.interisland("lookup", name, server).ok()).contains("10.0.0.7"));
           if (start == 0) {
-            assertThat(Shell.interisland("zone", "add", reverse, server, token).err()).contains("none of the suffixes");
+            assertThat(Shell.interisland("zone", "add", reverse, server, token).err())
+                .contains("none of the suffixes");
             Shell.interisland("zone", "add", reverse, "--local", server, token).ok();
           }
-          assertThat(Shell.interisland("lookup", "1.0.168.192.in-addr.arpa.", "PTR", server).ok()).contains("till.shop.");
+          assertThat(Shell.interisland("lookup", "1.0.168.192.in-addr.arpa.", "PTR", server).ok())
+              .contains("till.shop.");
           eventually(() -> assertThat(lab.dig("tharsis-1", "ns1.shop.")).contains("ANSWER: 1"));
           assertThat(at(lab, "earth", "site", "list").ok()).contains("1 site", "shop");
         } finally {
@@ -138,7 +150,8 @@ class DirectoryIT {
     }
   }
 
-  @Test void aNewIslandJoinsAndIsTakenBackWithNewKeys() throws Exception {
+  @Test
+  void aNewIslandJoinsAndIsTakenBackWithNewKeys() throws Exception {
     try (RunningLab lab = RunningLab.up("newcomer", SCENARIO)) {
       Path shared = lab.lab().folder();
       Path orbiterFile = shared.resolve("orbiter/node.toml");
