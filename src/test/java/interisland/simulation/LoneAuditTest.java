@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
+import interisland.cluster.state.Timekeeper;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -133,6 +134,8 @@ class LoneAuditTest {
   private void spoil(Machine node) {
     world.run(2000);
     changeRecord(node);
+    // Lookups see the planted record once any log entry has made a view.
+    world.await(node.gateway().island().state().propose(new Timekeeper.Accept()));
     world.run(PATIENCE_MS);
     assertWithheld(node);
   }

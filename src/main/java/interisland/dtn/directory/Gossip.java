@@ -15,10 +15,13 @@ import interisland.federation.Party;
 import interisland.federation.plan.Routes;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -26,7 +29,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,8 @@ final class Gossip {
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
 
+  private static final int MAX_LOOKS = 128;
+
   /** So much of the log may go to a neighbour that is not known to be listening. */
   private static final int UNASKED_BYTES = 4096;
 
@@ -75,9 +79,10 @@ final class Gossip {
   private SortedSet<String> neighbours = new TreeSet<>();
 
   /** The neighbours that lack some of our log, while that ends at {@link #behindAt}. */
-  private SortedSet<String> behind = new TreeSet<>();
+  private NavigableSet<String> behind = new TreeSet<>();
 
   private long behindAt = GossipState.NOTHING;
+  private String lookedAt = "";
 
   /**
    * Loads what the store has.
@@ -147,6 +152,10 @@ final class Gossip {
 
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
+    return List.copyOf(behind());
+  }
+
+  private NavigableSet<String> behind() {
     SortedSet<String> all = neighbours();
     if (behindAt != federationState.log.end()) {
       behindAt = federationState.log.end();
@@ -155,26 +164,32 @@ final class Gossip {
               .filter(name -> isBehind(peer(name)))
               .collect(Collectors.toCollection(TreeSet::new));
     }
-    return List.copyOf(behind);
+    return behind;
   }
 
   private boolean isBehind(GossipState peer) {
     return peer.has() < federationState.log.end();
   }
 
-  /** The parties that {@link #send} should be called for now. */
+  /** Parties that {@link #send} should be called for now. Many are looked at in turns. */
   List<String> due(MissionClock clock) {
-    Stream<String> unaware = isAnnouncing() ? unawareOfKeys().stream() : Stream.empty();
-    return Stream.concat(neighboursBehind().stream(), unaware)
-        .distinct()
-        .filter(
-            name ->
-                !isOutOfReach(name)
-                    && isDue(peer(name), clock)
-                    && federationState.topology().knows(name)
-                    && notices.canReach(name))
-        .limit(MAX_DUE)
-        .toList();
+    NavigableSet<String> waiting = behind();
+    if (isAnnouncing()) {
+      waiting = new TreeSet<>(waiting);
+      waiting.addAll(unawareOfKeys());
+    }
+    List<String> due = new ArrayList<>();
+    for (int left = Math.min(MAX_LOOKS, waiting.size()); left > 0 && due.size() < MAX_DUE; left--) {
+      String name = Objects.requireNonNullElse(waiting.higher(lookedAt), waiting.first());
+      lookedAt = name;
+      if (!isOutOfReach(name)
+          && isDue(peer(name), clock)
+          && federationState.topology().knows(name)
+          && notices.canReach(name)) {
+        due.add(name);
+      }
+    }
+    return due;
   }
 
   private boolean isOutOfReach(String party) {

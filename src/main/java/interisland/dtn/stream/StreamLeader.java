@@ -24,6 +24,9 @@ final class StreamLeader {
   private static final long MAX_ACK_PAUSE_MS = 60_000;
   private static final long REMINDER_REAL_MS = 500;
 
+  /** With many islands, the timers are looked at a millisecond less often for each, up to this. */
+  private static final long MAX_REMINDER_REAL_MS = 1800;
+
   /** Reminders last as long as the streams that they watch, which an epoch replaces. */
   private record Watch(List<PeerStreams.Streams> streams, List<RetransmitTimer> reminders) {}
 
@@ -66,7 +69,8 @@ final class StreamLeader {
   void lead() {
     deliveries.lead();
     acks.lead();
-    if (replica.loop().nanos() - remindedAt >= REMINDER_REAL_MS * 1_000_000) {
+    if (replica.loop().nanos() - remindedAt
+        >= Math.max(REMINDER_REAL_MS, Math.min(MAX_REMINDER_REAL_MS, watches.size())) * 1_000_000) {
       remindedAt = replica.loop().nanos();
       resends.lead();
     }
