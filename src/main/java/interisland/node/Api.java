@@ -1,5 +1,7 @@
 package interisland.node;
 
+import java.nio.channels.ServerSocketChannel;
+import javax.net.ssl.SSLContext;
 import interisland.dns.access.Access;
 import interisland.node.admin.DirectoryRoutes;
 import interisland.node.admin.FeedRoutes;
@@ -33,19 +35,14 @@ final class Api {
 
   private Api() {}
 
-  /** Starting the server takes CPU from the first DNS answer, so it waits a little for that. */
-  static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health)
+  /** Starting the server takes CPU from the first DNS answer, so callers wait a little for that. */
+  static ApiServer serve(Gateway gateway, GatewayConfig config, ServerSocketChannel socket, Optional<SSLContext> tls, HealthWatch health)
       throws IOException, InterruptedException {
     for (int waits = 0; waits < WAITS && !gateway.fence().mayAnswer(); waits++) {
       Thread.sleep(WAIT_MS);
     }
     Thread.sleep(WAIT_MS);
-    GatewayConfig.Tls tls = config.httpTls().orElse(null);
-    return new ApiServer(
-        config.http(),
-        tls == null ? Optional.empty() : Optional.of(ServerTls.load(tls.certificate(), tls.key())),
-        config.access(),
-        groups(gateway, config.access(), health));
+    return new ApiServer(socket, tls, config.access(), groups(gateway, config.access(), health));
   }
 
   static List<RouteGroup> groups(Gateway gateway, Access access, HealthWatch health) {

@@ -34,6 +34,22 @@ public final class Founder {
   private Founder() {}
 
   /**
+   * Whether the node's founding has finished, so that repeating the command has nothing to do.
+   *
+   * @param epoch as for {@link #form}; one that the node is known never to have had is no repeat
+   */
+  public static boolean isFormed(NodeConfig config, OptionalLong epoch) {
+    List<String> noted = FoundingNote.read(config);
+    if (SettingsFile.read(config.data()) == null
+        || (epoch.isPresent() && !noted.isEmpty() && !noted.contains(Long.toString(epoch.getAsLong())))) {
+      return false;
+    }
+    try (RocksDisk disk = disk(config)) {
+      return Founding.holdsState(disk);
+    }
+  }
+
+  /**
    * Founds one node, and returns the island's epoch.
    *
    * @param epoch what the island's first node returned; empty on that first node

@@ -1,5 +1,7 @@
 package interisland.node;
 
+import java.nio.channels.ServerSocketChannel;
+import interisland.serve.http.ApiServer;
 import interisland.base.health.Alarms;
 import interisland.base.store.RocksDisk;
 import interisland.base.time.Loop;
@@ -95,6 +97,7 @@ public final class GatewayProcess {
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
     question.speakFor(() -> gateway.cluster().status().identity());
+    gateway.heldMisses().waitFor(own.waitForReply());
     gateway.start();
     Thread.ofPlatform().name("question").daemon().start(() -> settle(question, config));
     SettingsWatch settings =
@@ -111,8 +114,10 @@ public final class GatewayProcess {
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
+    // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
+ ServerSocketChannel httpSocket = ApiServer.listen(own.http());
     try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
-        var _ = Api.serve(gateway, own, health)) {
+        var tlsPorts = new TlsPorts(gateway, own, fencePort, httpSocket, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",
           config.node(),
@@ -132,6 +137,9 @@ public final class GatewayProcess {
                 wire.capSpare(next.spareShare());
                 settings.use(next);
                 linkLoop.execute(() -> wire.use(next.neighbours()));
+gateway.heldMisses().waitFor(changed.waitForReply());
+// It goes last, so that a bad certificate keeps no token from being revoked.
+tlsPorts.renew(changed);
               });
       while (true) {
         Thread.sleep(ConfigWatch.PAUSE);

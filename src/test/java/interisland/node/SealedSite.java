@@ -61,22 +61,7 @@ final class SealedSite {
     String plain = Files.readString(config()).replaceFirst("(?s)\n\\[http_tls].*", "");
     Files.writeString(config(), plain);
     if (tls) {
-      Shell.run(
-              "openssl",
-              "req",
-              "-x509",
-              "-newkey",
-              "rsa:2048",
-              "-nodes",
-              "-subj",
-              "/CN=test",
-              "-addext",
-              "subjectAltName=IP:" + NODE,
-              "-keyout",
-              folder.resolve("key.pem"),
-              "-out",
-              folder.resolve("cert.pem"))
-          .ok();
+makeCertificate();
       append("earth-1.toml", "\n[http_tls]\ncertificate = 'cert.pem'\nkey = 'key.pem'\n");
     }
     List<String> command = new ArrayList<>(inside());
@@ -94,6 +79,26 @@ final class SealedSite {
             .start();
     eventually(() -> assertThat(call(NODE, "", "GET", "/healthz").status()).isEqualTo(200));
   }
+
+  /** Writes a new key and its certificate, over any that are there. */
+ void makeCertificate() {
+      Shell.run(
+              "openssl",
+              "req",
+              "-x509",
+              "-newkey",
+              "rsa:2048",
+              "-nodes",
+              "-subj",
+              "/CN=test",
+              "-addext",
+              "subjectAltName=IP:" + NODE,
+              "-keyout",
+              folder.resolve("key.pem"),
+              "-out",
+              folder.resolve("cert.pem"))
+          .ok();
+}
 
   /** The result's status is the HTTP status. An empty token is not sent. */
   Shell.Result call(String from, String token, String method, String path, String... words) {
@@ -135,7 +140,7 @@ final class SealedSite {
     return Shell.run(inside(), List.of(words));
   }
 
-  private List<String> inside() {
+  List<String> inside() {
     return List.of(
         "nsenter", "-t", Long.toString(namespace.pid()), "-U", "-n", "--preserve-credentials");
   }

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import java.net.InetAddress;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -137,6 +138,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   public Collection<Secondary> secondaries() {
     return secondaries.all();
+  }
+
+  /** Whether this address may transfer the zone without TSIG. Any thread may call. */
+  public boolean admitsWithoutKey(InetAddress client, Name apex) {
+    return secondaries.all().stream().anyMatch(each -> each.noKey() && each.server().isAt(client) && each.takes(apex));
   }
 
   /** Any thread may call, with a snapshot of the zones. */

@@ -66,7 +66,7 @@ public final class UpstreamRoutes implements RouteGroup {
         "stale_after_s");
     router.post("/v1/admin/primaries/remove", this::unfollow, "zone", "drop");
     router.get("/v1/admin/secondaries", this::secondaries);
-    router.post("/v1/admin/secondaries/add", this::addSecondary, "address", "key", "patterns");
+    router.post("/v1/admin/secondaries/add", this::addSecondary, "address", "key", "patterns", "no_key");
     router.post("/v1/admin/secondaries/remove", this::removeSecondary, "address");
   }
 
@@ -135,11 +135,15 @@ public final class UpstreamRoutes implements RouteGroup {
 
   private void addSecondary(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
+    boolean noKey = call.flag("no_key");
+    if (noKey && call.parameter("patterns").isEmpty()) {
+      throw Refusal.invalid("name the zones that this address may copy without a key");
+    }
     List<ZonePattern> zones =
         Stream.of(call.parameter("patterns").orElse("*.").split(",", -1))
             .map(ZonePattern::of)
             .toList();
-    var _ = orders.give(new UpstreamCommand.AddSecondary(new Secondary(server(call), zones)));
+    var _ = orders.give(new UpstreamCommand.AddSecondary(new Secondary(server(call), zones, noKey)));
     secondaries(call);
   }
 
@@ -155,7 +159,7 @@ public final class UpstreamRoutes implements RouteGroup {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode rows = body.putArray("secondaries");
     for (Secondary secondary : orders.read(() -> List.copyOf(island.upstream().secondaries()))) {
-      describe(rows.addObject(), secondary.server()).putPOJO("patterns", secondary.zones());
+      describe(rows.addObject(), secondary.server()).put("no_key", secondary.noKey()).putPOJO("patterns", secondary.zones());
     }
     call.json(200, body);
   }

@@ -107,7 +107,8 @@ public final class ConfigWatch {
             gateway -> {
               values.put("dns", gateway.dns());
               values.put("peer", gateway.peer());
-              values.put("http_tls", tlsFiles(config).map(ConfigWatch::contents).toList());
+              values.put("dns_tls", gateway.dnsTls());
+values.put("http_tls", gateway.httpTls().isPresent());
               values.put("workers", gateway.workers());
             });
     return values;
@@ -116,14 +117,6 @@ public final class ConfigWatch {
   private static Stream<Path> tlsFiles(NodeConfig config) {
     return config.gateway().flatMap(GatewayConfig::httpTls).stream()
         .flatMap(tls -> Stream.of(tls.certificate(), tls.key()));
-  }
-
-  private static Object contents(Path file) {
-    try {
-      return ByteBuffer.wrap(Sha256.of(Files.readAllBytes(file)));
-    } catch (IOException missing) {
-      return "missing";
-    }
   }
 
   /** The change time also moves when a file is replaced, or its mode is put right. */

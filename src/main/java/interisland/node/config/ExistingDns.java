@@ -81,7 +81,11 @@ final class ExistingDns {
   }
 
   private static Secondary secondary(Section section, List<TsigKey> keys) {
-    return new Secondary(server(section, keys), Secrets.zones(section));
+    boolean noKey = section.optional("no_key").map(Section.Value::flag).orElse(false);
+    if (noKey && (section.optional("zones").isEmpty() || section.optional("key").isPresent())) {
+      throw section.fault("a secondary with 'no_key' needs 'zones', and takes no 'key'");
+    }
+    return new Secondary(server(section, keys), Secrets.zones(section), noKey);
   }
 
   private static Server server(Section section, List<TsigKey> keys) {

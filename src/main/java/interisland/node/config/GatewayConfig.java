@@ -1,5 +1,6 @@
 package interisland.node.config;
 
+import java.time.Duration;
 import interisland.base.health.Refusal;
 import interisland.cluster.log.Member;
 import interisland.cluster.peer.PeerCredentials;
@@ -21,16 +22,19 @@ import java.util.Set;
  * What a gateway has beyond what a relay has. Members, zones and subscriptions are read only at
  * founding; afterwards the island's log holds them.
  *
+ * @param dnsTls where DNS is served over TLS, with the certificate of {@code httpTls}
  * @param peer where this node listens for its peers, on TCP and UDP
  * @param replicate patterns of the remote zones that are pushed here whole
  * @param orders what it says of hidden zones, primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
+ * @param waitForReply how long a DNS miss may be held if its reply is due by then, so that a new name resolves at the first try. It is zero by default, since a held miss does not get its ticket at once. Set it where a round trip takes under two seconds. See journal/waiting-for-replies.md
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
 public record GatewayConfig(
     InetSocketAddress dns,
+    Optional<InetSocketAddress> dnsTls,
     InetSocketAddress http,
     Optional<Tls> httpTls,
     InetSocketAddress peer,
@@ -41,9 +45,13 @@ public record GatewayConfig(
     Access access,
     int workers,
     Optional<Integer> ticketsPerAddress,
+    Duration waitForReply,
     byte[] islandSecret,
     PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
+
+  /** Hosts give up on a server after five seconds. */
+  public static final int MAX_WAIT_FOR_REPLY_S = 4;
 
   /** The PEM files of the HTTP server's certificate chain and private key. */
   public record Tls(Path certificate, Path key) {}
@@ -65,10 +73,12 @@ public record GatewayConfig(
         top.optional("lookup_networks")
             .map(value -> value.list(item -> item.parsed(Network::of)))
             .orElse(Access.PRIVATE_NETWORKS);
+    Optional<Tls> tls = top.optional("http_tls").map(value -> value.table(GatewayConfig::tls));
     return new GatewayConfig(
         top.key("dns").parsed(GatewayConfig::dnsAddress),
+        top.optional("dns_tls").map(value -> dnsTls(value, tls)),
         top.key("http").address(),
-        top.optional("http_tls").map(value -> value.table(GatewayConfig::tls)),
+        tls,
         top.optional("peer").map(Section.Value::address).orElse(Addresses.parse(self.address())),
         members,
         ZoneSource.readAll(top),
@@ -78,6 +88,7 @@ public record GatewayConfig(
             .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
+        top.optional("wait_for_reply_s").map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S)))).orElse(Duration.ZERO),
         secrets.secret(),
         secrets.peerTls());
   }
@@ -93,6 +104,13 @@ public record GatewayConfig(
 
   static List<String> readReplicate(Section section) {
     return section.list("replicate", item -> item.parsed(ZonePattern::of).toString());
+  }
+
+  private static InetSocketAddress dnsTls(Section.Value value, Optional<Tls> tls) {
+    if (tls.isEmpty()) {
+      throw value.fault("needs the certificate and key of an [http_tls] table");
+    }
+    return value.address();
   }
 
   static Tls tls(Section section) {

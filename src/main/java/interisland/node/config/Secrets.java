@@ -1,5 +1,6 @@
 package interisland.node.config;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import interisland.base.health.Refusal;
 import interisland.cluster.peer.PeerCredentials;
 import interisland.dns.ZonePattern;
@@ -27,6 +28,9 @@ import java.util.Set;
  */
 public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
   public static final int ISLAND_SECRET_BYTES = 32;
+
+  /** A container's secret belongs to root, and the node reads it as a member of its group. */
+  private static final String MOUNTED_SECRET = "r--r-----";
 
   /**
    * The secrets of an island's gateways.
@@ -103,8 +107,8 @@ public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
 
   private static void requirePrivate(Path file) {
     try {
-      if (Files.getPosixFilePermissions(file).stream()
-          .anyMatch(p -> !p.name().startsWith("OWNER"))) {
+      String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+      if (!mode.endsWith("------") && !mode.equals(MOUNTED_SECRET)) {
         throw new Refusal(
             Refusal.Reason.INVALID, file + ": is open to other users; run: chmod 600 " + file);
       }

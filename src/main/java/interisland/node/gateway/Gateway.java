@@ -1,5 +1,6 @@
 package interisland.node.gateway;
 
+import interisland.serve.dns.HeldMisses;
 import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
@@ -80,6 +81,7 @@ public final class Gateway {
   private final Journal journal;
   private final TicketIssuer desk;
   private final TicketReader counter;
+  private final HeldMisses heldMisses;
   private final RequestDispatcher answerer;
   private final Refresher refresher;
 
@@ -130,18 +132,20 @@ public final class Gateway {
     SignedRequests exchange =
         new KeyedExchange(
             identity.access(),
+ island.upstream()::admitsWithoutKey,
             updater::update,
             transfers,
             refresher,
             ports.exchangeLoop(),
             ports.wallClock(),
             environment.random());
+    heldMisses = new HeldMisses(desk, fence, environment.clock(), ports.exchangeLoop());
     answerer =
         new RequestDispatcher(
             fence,
             ports.fenceLoop(),
             identity.access(),
-            desk,
+            heldMisses,
             exchange,
             environment.clock(),
             island.partials().usage());
@@ -258,6 +262,10 @@ public final class Gateway {
   public TicketReader counter() {
     return counter;
   }
+
+  public HeldMisses heldMisses() {
+ return heldMisses;
+}
 
   public RequestDispatcher answerer() {
     return answerer;

@@ -1,5 +1,8 @@
 package interisland.origin.transfer;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetAddress;
+import java.util.function.BiPredicate;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.base.time.Loop;
@@ -50,6 +53,7 @@ public final class KeyedExchange implements SignedRequests {
   }
 
   private final Access access;
+  private final BiPredicate<InetAddress, Name> needsNoKey;
   private final Updates updater;
   private final Transfers transfers;
   private final Notifications notifications;
@@ -64,10 +68,12 @@ public final class KeyedExchange implements SignedRequests {
   /**
    * Makes the exchange.
    *
+   * @param needsNoKey whether an address may transfer a zone without TSIG
    * @param clock real time, which clients' signatures carry
    */
   public KeyedExchange(
       Access access,
+      BiPredicate<InetAddress, Name> needsNoKey,
       Updates updater,
       Transfers transfers,
       Notifications notifications,
@@ -77,6 +83,7 @@ public final class KeyedExchange implements SignedRequests {
     this.random = random;
     this.notifications = notifications;
     this.access = access;
+this.needsNoKey = needsNoKey;
     this.updater = updater;
     this.transfers = transfers;
     this.loop = loop;
@@ -106,7 +113,8 @@ public final class KeyedExchange implements SignedRequests {
     }
     Message message = envelope.message();
     if (message.getTSIG() == null) {
-      return serve(new KeyedRequest(message, null, now, () -> {}), work);
+      KeyedRequest unsigned = new KeyedRequest(message, null, now, () -> {});
+      return isOpenTransfer(unsigned) ? admit(bytes, null, later, work) : serve(unsigned, work);
     }
     Signer signer = new Signer(envelope, bytes, name -> key(name, message), clock);
     if (signer.error != Rcode.NOERROR) {
@@ -117,13 +125,23 @@ public final class KeyedExchange implements SignedRequests {
     return admit(bytes, signer, later, work);
   }
 
+  /** Whether it is a transfer without TSIG, to an address that needs none for its zone. */
+  private boolean isOpenTransfer(KeyedRequest request) {
+    Message message = request.message();
+    return request.signer() == null
+        && message.getHeader().getOpcode() == Opcode.QUERY
+        && message.getQuestion() != null
+        && needsNoKey.test(request.replies().client(), request.apex());
+  }
+
   /** The charge ends with the first reply, since the transport answers for what is unsent. */
   private CompletableFuture<?> admit(
       byte[] bytes,
-      Signer signer,
+      @Nullable Signer signer,
       Replies replies,
       Function<KeyedRequest, CompletableFuture<?>> work) {
-    if (busyBytes.get() > MAX_BUSY_BYTES) {
+    // A datagram's address may be forged, so requests without a key leave most of the room free.
+    if (busyBytes.get() > (signer == null ? MAX_BUSY_BYTES / 4 : MAX_BUSY_BYTES)) {
       // A datagram may be the repeat of an update that is applied, which REFUSED would deny.
       boolean inDoubt = !replies.overTcp() && opcode(bytes) == Opcode.UPDATE;
       return replies.send(bareReply(bytes, inDoubt ? Rcode.SERVFAIL : Rcode.REFUSED));
@@ -191,7 +209,7 @@ public final class KeyedExchange implements SignedRequests {
       return notified(request);
     }
     if (opcode == Opcode.QUERY) {
-      request.require(Right.TRANSFER);
+      if (!isOpenTransfer(request)) { request.require(Right.TRANSFER); }
       return transfers.serve(request);
     }
     request.require(Right.UPDATE);

@@ -48,7 +48,7 @@ public final class DnsServer implements AutoCloseable {
     // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
     DnsServer server =
         new DnsServer(
-            new TcpListener(address, workers, answerer, port, limits),
+            new TcpListener(address, workers, answerer, port, limits, null),
             address.getAddress(),
             workers,
             answerer);

@@ -65,15 +65,17 @@ final class TcpConnection implements SignedRequests.Replies {
   private final Queue<byte[]> deferred = new ArrayDeque<>();
 
   // The worker owns these.
+  private final TcpStream stream;
   private final TcpFraming requests = new TcpFraming();
   private @Nullable SelectionKey key;
-  private int framingBytes;
+  private int bufferBytes;
   private int writtenOfFirst;
   private boolean socketFull;
   private boolean endOfRequests;
 
-  TcpConnection(SocketChannel channel, TcpWorker worker, TcpListener listener, Access access) {
-    this.channel = channel;
+  TcpConnection(TcpStream stream, TcpWorker worker, TcpListener listener, Access access) {
+    this.stream = stream;
+    this.channel = stream.channel;
     this.client = channel.socket().getInetAddress();
     this.worker = worker;
     this.listener = listener;
@@ -104,15 +106,30 @@ final class TcpConnection implements SignedRequests.Replies {
       SelectionKey selected = register();
       socketFull &= !selected.isWritable();
       if (selected.isReadable()) {
-        endOfRequests = !requests.readFrom(channel);
-        account.add(requests.heldBytes() - framingBytes);
-        framingBytes = requests.heldBytes();
-        takeRequests();
+read();
       }
       wake();
     } catch (IOException | CancelledKeyException gone) {
       close();
     }
+  }
+
+  private void read() throws IOException {
+    endOfRequests = !requests.readFrom(stream);
+    chargeBuffers();
+    takeRequests();
+  }
+
+  private void chargeBuffers() {
+    int held = requests.heldBytes() + stream.heldBytes();
+    if (held != bufferBytes) {
+      account.add(held - bufferBytes);
+      bufferBytes = held;
+    }
+  }
+
+  private boolean wantsInput() {
+    return !endOfRequests && !requests.hasNext();
   }
 
   /** From the worker: does all that has become possible. */
@@ -122,14 +139,18 @@ final class TcpConnection implements SignedRequests.Replies {
       socketFull &= !nudged.getAndSet(false);
       write();
       takeRequests();
+      while (stream.hasUnread() && wantsInput() && channel.isOpen()) {
+        read();
+      }
+      chargeBuffers();
       // A client that has only closed its own side still gets its replies.
-      if (endOfRequests && underWay.get() == 0 && !requests.hasNext()) {
+      if (endOfRequests && underWay.get() == 0 && !requests.hasNext() && !socketFull) {
+        stream.close();
         closeChannel();
       }
-      boolean reading = !endOfRequests && !requests.hasNext();
       register()
           .interestOps(
-              (reading ? SelectionKey.OP_READ : 0) | (socketFull ? SelectionKey.OP_WRITE : 0));
+              (wantsInput() ? SelectionKey.OP_READ : 0) | (socketFull ? SelectionKey.OP_WRITE : 0));
     } catch (IOException | CancelledKeyException gone) {
       closeChannel();
       requests.discard();
@@ -216,10 +237,11 @@ final class TcpConnection implements SignedRequests.Replies {
   }
 
   private void write() throws IOException {
+    socketFull = socketFull || !stream.flush();
     while (!socketFull && unsent.get() > 0) {
       ByteBuffer buffer = layOut();
-      writtenOfFirst += channel.write(buffer);
-      socketFull = buffer.hasRemaining();
+      writtenOfFirst += stream.write(buffer);
+      socketFull = buffer.hasRemaining() || !stream.flush();
       for (Outgoing reply; (reply = takeWritten()) != null; ) {
         progressAt = System.nanoTime();
         unsent.addAndGet(-reply.bytes().length);

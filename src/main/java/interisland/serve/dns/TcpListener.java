@@ -1,5 +1,8 @@
 package interisland.serve.dns;
 
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import interisland.base.udp.Families;
 import interisland.cluster.fence.FencePort;
 import interisland.serve.ConnectionBudget;
@@ -54,6 +57,10 @@ final class TcpListener implements AutoCloseable {
   private final List<TcpWorker> workers = new ArrayList<>();
   private final RequestDispatcher answerer;
   private final Limits limits;
+
+/** Gives each new connection's certificate. Null on the plain port. */
+  private final @Nullable Supplier<SSLContext> tls;
+
   final ConnectionBudget budget = new ConnectionBudget(MAX_HELD_BYTES);
 
   /** Each connection, and whose limit it counts against. */
@@ -66,8 +73,9 @@ final class TcpListener implements AutoCloseable {
       int threads,
       RequestDispatcher answerer,
       FencePort port,
-      Limits limits)
+      Limits limits, @Nullable Supplier<SSLContext> tls)
       throws IOException {
+ this.tls = tls;
     this.answerer = answerer;
     this.limits = limits;
     this.socket = ServerSocketChannel.open(Families.of(address)).socket();
@@ -76,7 +84,7 @@ final class TcpListener implements AutoCloseable {
       socket.setSoTimeout((int) limits.idle().toMillis() / SWEEPS_PER_IDLE_LIMIT);
       socket.bind(address, BACKLOG);
       while (workers.size() < threads) {
-        workers.add(new TcpWorker(workers.size(), answerer, port));
+        workers.add(new TcpWorker(workers.size(), answerer, port, tls != null));
       }
     } catch (IOException e) {
       workers.forEach(TcpWorker::close);
@@ -119,7 +127,7 @@ final class TcpListener implements AutoCloseable {
   private void admit(SocketChannel channel) {
     nextWorker = (nextWorker + 1) % workers.size();
     TcpConnection connection =
-        new TcpConnection(channel, workers.get(nextWorker), this, answerer.access);
+        new TcpConnection(tls == null ? new TcpStream(channel) : new TlsStream(channel, tls.get()), workers.get(nextWorker), this, answerer.access);
     Group group = groupOf(connection);
     makeRoom(group);
     counters().add(Counters.Event.TCP_ACCEPTED, 1);

@@ -57,13 +57,13 @@ final class TcpWorker implements AutoCloseable {
 
   private volatile boolean stopped;
 
-  TcpWorker(int place, RequestDispatcher answerer, FencePort port) throws IOException {
+  TcpWorker(int place, RequestDispatcher answerer, FencePort port, boolean tls) throws IOException {
     this.answerer = answerer;
     this.respondent = answerer.newRespondent();
     this.probes = port.openProbeChannel();
     probes.register(selector, SelectionKey.OP_READ);
     this.lobby = new PendingBatches<>(answerer.fence, port.from(probes), this::finish);
-    this.thread = Thread.ofPlatform().name("dns-tcp-" + (place + 1)).daemon().unstarted(this::run);
+    this.thread = Thread.ofPlatform().name((tls ? "dns-tls-" : "dns-tcp-") + (place + 1)).daemon().unstarted(() -> run(tls));
     thread.start();
   }
 
@@ -80,8 +80,9 @@ final class TcpWorker implements AutoCloseable {
     gathered.add(connection);
   }
 
-  private void run() {
-    ThreadPriority.WRITES.claim();
+  private void run(boolean tls) {
+    // Anyone can ask for handshakes, which must not take the CPU from the log.
+    if (!tls) { ThreadPriority.WRITES.claim(); }
     try (selector;
         probes) {
       while (!stopped) {

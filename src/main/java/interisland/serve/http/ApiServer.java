@@ -1,5 +1,7 @@
 package interisland.serve.http;
 
+import java.nio.channels.ServerSocketChannel;
+import java.net.StandardSocketOptions;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
@@ -57,6 +59,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Server server;
   private final BoundedConnector connector;
+  private final SslContextFactory.Server certificates = new SslContextFactory.Server();
   private final Access access;
   private final Router router;
   private final Traffic traffic = new Traffic();
@@ -67,11 +70,16 @@ public final class ApiServer implements AutoCloseable {
   public ApiServer(
       InetSocketAddress address, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
       throws IOException {
-    this(address, tls, access, groups, Runtime.getRuntime().maxMemory());
+    this(listen(address), tls, access, groups);
+  }
+
+  /** Starts to serve a socket that {@link #listen} has opened. */
+  public ApiServer(ServerSocketChannel socket, Optional<SSLContext> tls, Access access, List<RouteGroup> groups) throws IOException {
+    this(socket, tls, access, groups, Runtime.getRuntime().maxMemory());
   }
 
   ApiServer(
-      InetSocketAddress address,
+      ServerSocketChannel socket,
       Optional<SSLContext> tls,
       Access access,
       List<RouteGroup> groups,
@@ -93,9 +101,7 @@ public final class ApiServer implements AutoCloseable {
             new ConnectionBudget(heapBytes / 8 / Standing.values().length),
             access,
             protocols(tls));
-    connector.setHost(address.getAddress().getHostAddress());
-    connector.setPort(address.getPort());
-    connector.setAcceptQueueSize(BACKLOG);
+    connector.setHost(socket.socket().getInetAddress().getHostAddress());
     connector.setIdleTimeout(Call.SILENCE.toMillis());
     server.addConnector(connector);
     server.setErrorHandler(ApiServer::malformed);
@@ -109,11 +115,22 @@ public final class ApiServer implements AutoCloseable {
             return true;
           }
         });
-    connector.open();
+    connector.open(socket);
     LifeCycle.start(server);
   }
 
-  private static ConnectionFactory[] protocols(Optional<SSLContext> tls) {
+  /** Opens the port. Its clients wait in the backlog until a server takes it. */
+  public static ServerSocketChannel listen(InetSocketAddress address) throws IOException {
+    ServerSocketChannel socket = ServerSocketChannel.open();
+    try {
+      return socket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, BACKLOG);
+    } catch (IOException e) {
+      socket.close();
+      throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  private ConnectionFactory[] protocols(Optional<SSLContext> tls) {
     HttpConfiguration config = new HttpConfiguration();
     config.setRequestHeaderSize(MAX_HEADER_BYTES);
     config.setSendServerVersion(false);
@@ -127,14 +144,12 @@ public final class ApiServer implements AutoCloseable {
     http2.setInitialSessionRecvWindow(WINDOW_BYTES);
     http2.setInitialStreamRecvWindow(WINDOW_BYTES);
     http2.setFlowControlStrategyFactory(() -> new UnreadFrames(config.getInputBufferSize()));
-    // Jetty ends a connection that has many resets. A cancelled call is charged like any other.
     RateControl.Factory usual = http2.getRateControlFactory();
     http2.setRateControlFactory(
         new RateControl.Factory() {
           @Override
           public RateControl newRateControl(EndPoint socket) {
-            RateControl limit = usual.newRateControl(socket);
-            return event -> event instanceof ResetFrame || limit.onEvent(event);
+return new FrameAllowance(usual.newRateControl(socket), () -> socket.getConnection().getBytesOut());
           }
         });
     http2.addEventListener(
@@ -148,12 +163,11 @@ public final class ApiServer implements AutoCloseable {
     if (tls.isEmpty()) {
       return new ConnectionFactory[] {http1, http2};
     }
-    SslContextFactory.Server context = new SslContextFactory.Server();
-    context.setSslContext(tls.get());
+    certificates.setSslContext(tls.get());
     ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory();
     alpn.setDefaultProtocol(http1.getProtocol());
     return new ConnectionFactory[] {
-      new SslConnectionFactory(context, alpn.getProtocol()), alpn, http2, http1
+      new SslConnectionFactory(certificates, alpn.getProtocol()), alpn, http2, http1
     };
   }
 
@@ -169,6 +183,15 @@ public final class ApiServer implements AutoCloseable {
       return request.getHttpFields().contains(HttpHeader.TRANSFER_ENCODING)
           ? null
           : super.upgradeConnection(connector, socket, request, reply);
+    }
+  }
+
+  /** Gives new connections to a port with TLS another certificate. */
+  public void renew(SSLContext renewed) {
+    try {
+      certificates.reload(factory -> factory.setSslContext(renewed));
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
     }
   }
 

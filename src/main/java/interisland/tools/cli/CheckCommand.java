@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.node.TlsPorts;
 import static interisland.tools.client.Wording.count;
 import static java.util.Objects.requireNonNull;
 
@@ -135,12 +136,19 @@ final class CheckCommand implements Callable<Integer> {
         .formatted(plan.format(), count(plan.contacts().size(), "contact"));
   }
 
-  private static void checkTls(GatewayConfig.Tls tls) {
-    try {
-      var _ = ServerTls.load(tls.certificate(), tls.key());
-    } catch (IOException e) {
-      throw Refusal.invalid("http_tls: cannot read " + e.getMessage());
-    }
+  /** Suggests a wait that covers each island which the plan brings near enough. */
+  private static void suggestWait(NodeConfig config, List<String> warnings) {
+    Routes routes = new Routes(config.federation().contacts());
+    String self = config.party().name();
+    long now = config.clock().now();
+    config.federation().parties().stream()
+        .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
+        .flatMapToLong(party -> routes.arrival(self, party.name(), now).stream()
+            .flatMap(open -> routes.roundTrip(self, party.name(), open).stream().map(back -> back - open)))
+        .map(roundTripMs -> Math.ceilDiv(roundTripMs, 1000) + 1)
+        .filter(seconds -> seconds <= GatewayConfig.MAX_WAIT_FOR_REPLY_S)
+        .max()
+        .ifPresent(seconds -> warnings.add("the plan has a short link, yet a host's first try for a new name gets only a ticket. To answer it, set wait_for_reply_s = " + seconds));
   }
 
   private static String node(NodeConfig config, List<String> warnings) {
@@ -157,7 +165,8 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               gateway.peerTls().context();
-              gateway.httpTls().ifPresent(CheckCommand::checkTls);
+              var _ = TlsPorts.certificate(gateway);
+if (gateway.waitForReply().isZero()) { suggestWait(config, warnings); }
               return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),

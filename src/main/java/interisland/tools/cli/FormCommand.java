@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.node.recovery.FoundingNote;
 import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
@@ -61,10 +62,15 @@ final class FormCommand implements Callable<Integer> {
           Refusal.Reason.INVALID, "an island is either --new, or has run before; give one of them");
     }
     NodeConfig config = NodeConfig.read(file);
+    OptionalLong given = epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch);
+    if (!ranBefore && Founder.isFormed(config, given)) {
+      reportRepeat(config);
+      return 0;
+    }
     long formed =
         Founder.form(
             config,
-            epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch),
+given,
             leap != null ? leap : rebuilt ? Leaps.REBUILT : 0,
             isNew);
     output.result(
@@ -79,6 +85,13 @@ final class FormCommand implements Callable<Integer> {
                     file,
                     ranBefore ? "\n" + NewEpoch.RESUME : ""));
     return 0;
+  }
+
+  /** The epoch is not known if the config lies where nothing can be written. */
+  private void reportRepeat(NodeConfig config) {
+    Map<String, Object> result = new TreeMap<>(Map.of("node", config.node(), "data", config.data().toString(), "changed", false));
+    FoundingNote.read(config).stream().filter(line -> line.matches("[0-9]{1,18}")).forEach(line -> result.put("epoch", Long.valueOf(line)));
+    output.result(result, () -> "%s already holds a node's state%s. Nothing was changed.".formatted(config.data(), result.containsKey("epoch") ? ", begun with --epoch " + result.get("epoch") : ""));
   }
 
   private String others(NodeConfig config, long formed) {

@@ -33,6 +33,8 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = "Write a new site's configs and keys, and its entry for the federation file.")
 final class InitCommand implements Callable<Integer> {
+  private static final String SHORT_LINK = "\nOn a link with a round trip of a second or so, add `wait_for_reply_s = 2` at the top of each config," + "\nso that a new name resolves at the first try. `interisland check CONFIG` says if the plan allows it.";
+
   @Parameters(paramLabel = "NAME", description = "The island's or relay's name.")
   private String name = "";
 
@@ -167,7 +169,7 @@ final class InitCommand implements Callable<Integer> {
           1. Put every site's entry, and the contacts, in %s. All sites use the same file.
           2. Copy %s to each node, keeping its files' modes.
           3. On each node, with its own config:%s
-               interisland node %s"""
+               interisland node %s%s"""
         .formatted(
             String.join("\n  ", files),
             Site.ENTRY,
@@ -179,7 +181,8 @@ final class InitCommand implements Callable<Integer> {
                 : "\n       interisland form "
                     + first
                     + "    (once; it prints the command for the others)",
-            first);
+            first,
+ isRelay ? "" : SHORT_LINK);
   }
 
   private static InetAddress host(String text) {

@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import picocli.CommandLine.Option;
 import static interisland.tools.cli.Output.cell;
 
 import java.io.IOException;
@@ -32,6 +33,9 @@ final class SecondaryCommands {
         description = "Its zones, such as earth. or '*.earth.'. Default: all.")
     private List<String> patterns = new ArrayList<>();
 
+    @Option(names = "--no-key", description = "Let this one address transfer these zones without TSIG, as Unbound must.")
+    private boolean noKey;
+
     @Override
     JsonNode send() throws IOException {
       return upload(
@@ -41,6 +45,7 @@ final class SecondaryCommands {
           address,
           "key",
           key,
+          "no_key", noKey ? true : null,
           "patterns",
           patterns.isEmpty() ? null : String.join(",", patterns));
     }
@@ -85,7 +90,7 @@ final class SecondaryCommands {
   private static String secondaries(JsonNode result) {
     return Output.table(
         result.path("secondaries"),
-        row -> List.of(cell(row, "address"), cell(row, "key"), Order.list(row.path("patterns"))),
+        row -> List.of(cell(row, "address"), row.path("no_key").asBoolean(false) ? "not needed" : cell(row, "key"), Order.list(row.path("patterns"))),
         "SECONDARY",
         "KEY",
         "ZONES");

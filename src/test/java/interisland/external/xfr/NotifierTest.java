@@ -31,7 +31,7 @@ class NotifierTest {
     new Notifier(rig.replica.state, rig.upstream, rig.replica, client, access).start(rig.ledger);
     rig.order(
         new UpstreamCommand.AddSecondary(
-            new Secondary(Server.of(SECONDARY, stored), List.of(ZonePattern.ALL))));
+            new Secondary(Server.of(SECONDARY, stored), List.of(ZonePattern.ALL), false)));
   }
 
   @Test

@@ -147,8 +147,11 @@ class FoundingIT {
     Shell.interisland("form", config(2), "--epoch", epoch).ok();
     Folders.delete(data(2).resolve("settings.json"));
     Shell.interisland("form", config(2), "--epoch", epoch).ok();
-    assertThat(Shell.interisland("form", config(1)).err())
-        .contains("already holds", "--epoch " + epoch);
+    assertThat(Shell.interisland("form", config(1)).ok())
+        .contains("already holds", "--epoch " + epoch, "Nothing was changed");
+    for (String other : List.of("--rebuilt", "--epoch=" + (epoch + 1))) {
+      assertThat(Shell.interisland("form", config(1), other).err()).contains("already holds", "--epoch " + epoch);
+    }
   }
 
   @Test

@@ -70,6 +70,7 @@ final class SocketIsland implements AutoCloseable {
         new FencePort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     final Fence fence;
     final RequestDispatcher answerer;
+    final HeldMisses held;
     final DnsServer server;
 
     Node(String name, String listen, Access access, TcpListener.Limits limits) throws IOException {
@@ -80,6 +81,7 @@ final class SocketIsland implements AutoCloseable {
       SignedRequests exchange =
           new KeyedExchange(
               access,
+(_, _) -> false,
               (_, _) -> CompletableFuture.completedFuture(0),
               transfers,
               Notifications.NONE,
@@ -91,7 +93,8 @@ final class SocketIsland implements AutoCloseable {
             requesters.add(requester);
             return ticket;
           };
-      answerer = new RequestDispatcher(fence, loop, access, desk, exchange, () -> 0, _ -> {});
+      held = new HeldMisses(desk, fence, () -> 0, stateLoop);
+      answerer = new RequestDispatcher(fence, loop, access, held, exchange, () -> 0, _ -> {});
       server =
           DnsServer.start(
               new InetSocketAddress(listen, ports.next().getPort()), 2, answerer, port, limits);

@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,12 +85,15 @@ class CommandsTest {
         "[members]",
         "[http_tls]\ncertificate='http.pem'\nkey='http.key'\n[members]");
     Alarms alarms = new Alarms();
-    var watch = new ConfigWatch(NodeConfig.read(folder.resolve("earth-1.toml")), alarms, _ -> {});
+    List<NodeConfig> taken = new ArrayList<>();
+    var watch = new ConfigWatch(NodeConfig.read(folder.resolve("earth-1.toml")), alarms, taken::add);
     watch.poll();
-    assertThat(alarms.active()).isEmpty();
+    watch.poll();
+    assertThat(taken).hasSize(1);
     Files.writeString(certificate, "renewed");
     watch.poll();
-    assertThat(alarms.active()).singleElement().asString().contains("http_tls takes a restart");
+    assertThat(taken).hasSize(2);
+assertThat(alarms.active()).isEmpty();
   }
 
   @Test
@@ -212,6 +216,46 @@ class CommandsTest {
     Shell.Result result = run("check DIR/earth-1.toml");
     assertThat(result.status()).isEqualTo(1);
     assertThat(result.out()).contains("earth-1.toml: ", "venus.");
+  }
+
+  @Test
+  void secretsThatAContainerMountsAreTaken() throws IOException {
+    initEarth();
+    Path secrets = folder.resolve("secrets.toml");
+    Files.setPosixFilePermissions(secrets, PosixFilePermissions.fromString("r--r-----"));
+    assertThat(run("check DIR/earth-1.toml").ok()).contains("gateway earth-1");
+    Files.setPosixFilePermissions(secrets, PosixFilePermissions.fromString("r--r--r--"));
+    assertThat(run("check DIR/earth-1.toml").out()).contains("chmod 600");
+  }
+
+  @Test
+  void dnsOverTlsNeedsACertificate() throws IOException {
+    initEarth();
+    edit("earth-1.toml", "party =", "dns_tls = '127.0.0.1:853'\nparty =");
+    assertThat(run("check DIR/earth-1.toml").out()).contains("dns_tls", "[http_tls]");
+  }
+
+  @Test
+  void aWaitForRepliesIsSuggestedOnlyOnAShortLink() throws IOException {
+    initEarth();
+    assertThat(run("init ship --dir DIR/ship --number 9 --host 127.0.0.9").ok()).contains("wait_for_reply_s");
+    Files.writeString(folder.resolve("federation.toml"),
+        Files.readString(folder.resolve("party.toml")) + Files.readString(folder.resolve("ship/party.toml")) + """
+        [[contacts]]
+        from = "earth"
+        to = "ship"
+        both_ways = true
+        start = 2020-01-01T00:00:00Z
+        end = 2020-01-02T00:00:00Z
+        every_s = 86400
+        bits_per_s = 100000
+        delay_s = 300
+        """);
+    assertThat(run("check DIR/earth-1.toml").ok()).doesNotContain("wait_for_reply_s");
+    edit("federation.toml", "delay_s = 300", "delay_s = 0.3");
+    assertThat(run("check DIR/earth-1.toml").ok()).contains("wait_for_reply_s = 2");
+    edit("earth-1.toml", "party =", "wait_for_reply_s = 2\nparty =");
+    assertThat(run("check DIR/earth-1.toml").ok()).doesNotContain("wait_for_reply_s");
   }
 
   @Test
