@@ -1,7 +1,5 @@
 package interisland.node;
 
-import java.nio.channels.ServerSocketChannel;
-import javax.net.ssl.SSLContext;
 import interisland.dns.access.Access;
 import interisland.node.admin.DirectoryRoutes;
 import interisland.node.admin.FeedRoutes;
@@ -21,12 +19,13 @@ import interisland.serve.http.DnsQueryRoutes;
 import interisland.serve.http.LookupRoutes;
 import interisland.serve.http.PageRoutes;
 import interisland.serve.http.RouteGroup;
-import interisland.serve.http.ServerTls;
 import interisland.serve.http.StatusRoutes;
 import interisland.serve.http.UpdateRoutes;
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /** Puts a gateway's groups of HTTP routes together. */
 final class Api {
@@ -36,7 +35,12 @@ final class Api {
   private Api() {}
 
   /** Starting the server takes CPU from the first DNS answer, so callers wait a little for that. */
-  static ApiServer serve(Gateway gateway, GatewayConfig config, ServerSocketChannel socket, Optional<SSLContext> tls, HealthWatch health)
+  static ApiServer serve(
+      Gateway gateway,
+      GatewayConfig config,
+      ServerSocketChannel socket,
+      Optional<SSLContext> tls,
+      HealthWatch health)
       throws IOException, InterruptedException {
     for (int waits = 0; waits < WAITS && !gateway.fence().mayAnswer(); waits++) {
       Thread.sleep(WAIT_MS);

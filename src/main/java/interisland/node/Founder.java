@@ -41,7 +41,9 @@ public final class Founder {
   public static boolean isFormed(NodeConfig config, OptionalLong epoch) {
     List<String> noted = FoundingNote.read(config);
     if (SettingsFile.read(config.data()) == null
-        || (epoch.isPresent() && !noted.isEmpty() && !noted.contains(Long.toString(epoch.getAsLong())))) {
+        || (epoch.isPresent()
+            && !noted.isEmpty()
+            && !noted.contains(Long.toString(epoch.getAsLong())))) {
       return false;
     }
     try (RocksDisk disk = disk(config)) {

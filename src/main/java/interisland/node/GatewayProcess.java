@@ -1,7 +1,5 @@
 package interisland.node;
 
-import java.nio.channels.ServerSocketChannel;
-import interisland.serve.http.ApiServer;
 import interisland.base.health.Alarms;
 import interisland.base.store.RocksDisk;
 import interisland.base.time.Loop;
@@ -28,7 +26,9 @@ import interisland.node.convert.ProgramQuestion.Program;
 import interisland.node.gateway.Gateway;
 import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
+import interisland.serve.http.ApiServer;
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
@@ -115,7 +115,7 @@ public final class GatewayProcess {
     wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
     // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
- ServerSocketChannel httpSocket = ApiServer.listen(own.http());
+    ServerSocketChannel httpSocket = ApiServer.listen(own.http());
     try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
         var tlsPorts = new TlsPorts(gateway, own, fencePort, httpSocket, health)) {
       LOG.info(
@@ -137,9 +137,9 @@ public final class GatewayProcess {
                 wire.capSpare(next.spareShare());
                 settings.use(next);
                 linkLoop.execute(() -> wire.use(next.neighbours()));
-gateway.heldMisses().waitFor(changed.waitForReply());
-// It goes last, so that a bad certificate keeps no token from being revoked.
-tlsPorts.renew(changed);
+                gateway.heldMisses().waitFor(changed.waitForReply());
+                // It goes last, so that a bad certificate keeps no token from being revoked.
+                tlsPorts.renew(changed);
               });
       while (true) {
         Thread.sleep(ConfigWatch.PAUSE);

@@ -1,6 +1,5 @@
 package interisland.node;
 
-import java.nio.channels.ServerSocketChannel;
 import interisland.base.health.Refusal;
 import interisland.cluster.fence.FencePort;
 import interisland.node.admin.HealthWatch;
@@ -10,6 +9,7 @@ import interisland.serve.dns.DnsTlsServer;
 import interisland.serve.http.ApiServer;
 import interisland.serve.http.ServerTls;
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +21,24 @@ public final class TlsPorts implements AutoCloseable {
   private final boolean hasCertificate;
 
   /** Starts to serve. */
-  TlsPorts(Gateway gateway, GatewayConfig config, FencePort fencePort, ServerSocketChannel httpSocket, HealthWatch health) throws IOException, InterruptedException {
+  TlsPorts(
+      Gateway gateway,
+      GatewayConfig config,
+      FencePort fencePort,
+      ServerSocketChannel httpSocket,
+      HealthWatch health)
+      throws IOException, InterruptedException {
     Optional<SSLContext> tls = certificate(config);
     hasCertificate = tls.isPresent();
-    dns = config.dnsTls().isEmpty() ? null
-        : new DnsTlsServer(config.dnsTls().get(), config.workers(), gateway.answerer(), fencePort, tls.orElseThrow());
+    dns =
+        config.dnsTls().isEmpty()
+            ? null
+            : new DnsTlsServer(
+                config.dnsTls().get(),
+                config.workers(),
+                gateway.answerer(),
+                fencePort,
+                tls.orElseThrow());
     http = Api.serve(gateway, config, httpSocket, tls, health);
   }
 
@@ -33,7 +46,9 @@ public final class TlsPorts implements AutoCloseable {
   public static Optional<SSLContext> certificate(GatewayConfig config) {
     GatewayConfig.Tls files = config.httpTls().orElse(null);
     try {
-      return files == null ? Optional.empty() : Optional.of(ServerTls.load(files.certificate(), files.key()));
+      return files == null
+          ? Optional.empty()
+          : Optional.of(ServerTls.load(files.certificate(), files.key()));
     } catch (IOException e) {
       throw Refusal.invalid("http_tls: cannot read " + e.getMessage());
     }

@@ -61,7 +61,7 @@ final class SealedSite {
     String plain = Files.readString(config()).replaceFirst("(?s)\n\\[http_tls].*", "");
     Files.writeString(config(), plain);
     if (tls) {
-makeCertificate();
+      makeCertificate();
       append("earth-1.toml", "\n[http_tls]\ncertificate = 'cert.pem'\nkey = 'key.pem'\n");
     }
     List<String> command = new ArrayList<>(inside());
@@ -81,24 +81,24 @@ makeCertificate();
   }
 
   /** Writes a new key and its certificate, over any that are there. */
- void makeCertificate() {
-      Shell.run(
-              "openssl",
-              "req",
-              "-x509",
-              "-newkey",
-              "rsa:2048",
-              "-nodes",
-              "-subj",
-              "/CN=test",
-              "-addext",
-              "subjectAltName=IP:" + NODE,
-              "-keyout",
-              folder.resolve("key.pem"),
-              "-out",
-              folder.resolve("cert.pem"))
-          .ok();
-}
+  void makeCertificate() {
+    Shell.run(
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-subj",
+            "/CN=test",
+            "-addext",
+            "subjectAltName=IP:" + NODE,
+            "-keyout",
+            folder.resolve("key.pem"),
+            "-out",
+            folder.resolve("cert.pem"))
+        .ok();
+  }
 
   /** The result's status is the HTTP status. An empty token is not sent. */
   Shell.Result call(String from, String token, String method, String path, String... words) {

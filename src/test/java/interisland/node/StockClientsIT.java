@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Programs that have no TSIG, or that speak only TLS, use a gateway as {@code init} makes it. */
 class StockClientsIT {
-  private static final String HEAD = "$TTL 5\n@ SOA ns.earth. admin.earth. %d 3600 1 86400 5\n@ NS ns.earth.\n";
+  private static final String HEAD =
+      "$TTL 5\n@ SOA ns.earth. admin.earth. %d 3600 1 86400 5\n@ NS ns.earth.\n";
   private static final int HOSTS = 30_000;
 
   private static SealedSite site;
@@ -29,9 +30,13 @@ class StockClientsIT {
   static void up() throws Exception {
     List.of("kdig", "/usr/sbin/unbound").forEach(Shell::require);
     site = new SealedSite("stock-clients");
-    Files.writeString(site.config(), "dns_tls = '" + NODE + ":853'\n" + Files.readString(site.config()));
+    Files.writeString(
+        site.config(), "dns_tls = '" + NODE + ":853'\n" + Files.readString(site.config()));
     site.start(true);
-    String hosts = IntStream.range(0, HOSTS).mapToObj("h%d A 192.0.2.1\n"::formatted).collect(Collectors.joining());
+    String hosts =
+        IntStream.range(0, HOSTS)
+            .mapToObj("h%d A 192.0.2.1\n"::formatted)
+            .collect(Collectors.joining());
     order("zone", "add", zone("shop.earth.", 1, hosts)).ok();
     order("zone", "add", zone("block.earth.", 1, "h1.shop.earth CNAME .\n")).ok();
     order("secondary", "add", PRIVATE, "block.earth.", "shop.earth.", "--no-key").ok();
@@ -45,7 +50,9 @@ class StockClientsIT {
   }
 
   private static Path zone(String apex, int serial, String records) throws Exception {
-    return Files.writeString(site.folder.resolve(apex + "zone"), "$ORIGIN " + apex + "\n" + HEAD.formatted(serial) + records);
+    return Files.writeString(
+        site.folder.resolve(apex + "zone"),
+        "$ORIGIN " + apex + "\n" + HEAD.formatted(serial) + records);
   }
 
   private static Shell.Result order(Object... words) {
@@ -53,7 +60,14 @@ class StockClientsIT {
   }
 
   private static String overTls(String from, Object... words) {
-    Shell.Result result = site.run("kdig", "@" + NODE, "-b", from, "+tls-ca=" + site.folder.resolve("cert.pem"), List.of(words));
+    Shell.Result result =
+        site.run(
+            "kdig",
+            "@" + NODE,
+            "-b",
+            from,
+            "+tls-ca=" + site.folder.resolve("cert.pem"),
+            List.of(words));
     return result.out() + result.err();
   }
 
@@ -73,8 +87,10 @@ class StockClientsIT {
 
   @Test
   void unboundEnforcesABlockListThatItCopiesAndForwardsOverTls() throws Exception {
-    Path config = Files.writeString(site.folder.resolve("unbound.conf"),
-        """
+    Path config =
+        Files.writeString(
+            site.folder.resolve("unbound.conf"),
+            """
         server:
           interface: %s
           outgoing-interface: %1$s
@@ -95,10 +111,15 @@ class StockClientsIT {
           forward-addr: %3$s@853
         remote-control:
           control-enable: no
-        """.formatted(PRIVATE, site.folder, NODE));
+        """
+                .formatted(PRIVATE, site.folder, NODE));
     List<String> command = new ArrayList<>(site.inside());
     command.addAll(List.of("/usr/sbin/unbound", "-d", "-c", config.toString()));
-    Process unbound = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(site.folder.resolve("unbound.log").toFile()).start();
+    Process unbound =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(site.folder.resolve("unbound.log").toFile())
+            .start();
     try {
       eventually(() -> assertThat(atUnbound("h1.shop.earth.")).contains("NXDOMAIN"));
       eventually(() -> assertThat(atUnbound("h2.shop.earth.")).contains("192.0.2.1"));
@@ -118,23 +139,31 @@ class StockClientsIT {
   @Test
   void tlsCarriesManyLookupsAndALongTransferUnderTheSameRules() {
     assertThat(overTls(PRIVATE, "+keepopen", Collections.nCopies(200, "h7.shop.earth.")).lines())
-        .filteredOn(line -> line.endsWith("192.0.2.1")).hasSize(200);
-    assertThat(overTls(PRIVATE, "+padding=40000", "+bufsize=65000", "h7.shop.earth.")).contains("192.0.2.1");
+        .filteredOn(line -> line.endsWith("192.0.2.1"))
+        .hasSize(200);
+    assertThat(overTls(PRIVATE, "+padding=40000", "+bufsize=65000", "h7.shop.earth."))
+        .contains("192.0.2.1");
     assertThat(overTls(PRIVATE, "shop.earth.", "AXFR")).contains((HOSTS + 3) + " records");
     assertThat(overTls(PUBLIC, "h7.shop.earth.")).contains("REFUSED");
-    assertThat(site.dig(PRIVATE, "+tcp", "+time=1", "-p", "853", "h7.shop.earth.")).doesNotContain("192.0.2.1");
+    assertThat(site.dig(PRIVATE, "+tcp", "+time=1", "-p", "853", "h7.shop.earth."))
+        .doesNotContain("192.0.2.1");
     assertThat(site.dig(PRIVATE, "+tls", "h7.shop.earth.")).contains("192.0.2.1");
   }
 
   @Test
   void aRenewedCertificateIsTakenByBothPortsAndABrokenOneIsNot() throws Exception {
     Files.writeString(site.folder.resolve("key.pem"), "cut short");
-    eventually(() -> assertThat(site.call(NODE, "", "GET", "/v1/status").out()).contains("bad-config"));
+    eventually(
+        () -> assertThat(site.call(NODE, "", "GET", "/v1/status").out()).contains("bad-config"));
     assertThat(overTls(PRIVATE, "h7.shop.earth.")).contains("192.0.2.1");
 
     // Both clients trust only the certificate that is in the file.
     site.makeCertificate();
     eventually(() -> assertThat(overTls(PRIVATE, "h7.shop.earth.")).contains("192.0.2.1"));
-    eventually(() -> assertThat(site.call(NODE, "", "GET", "/v1/status").out()).contains("alarms").doesNotContain("bad-config", "config-ignored"));
+    eventually(
+        () ->
+            assertThat(site.call(NODE, "", "GET", "/v1/status").out())
+                .contains("alarms")
+                .doesNotContain("bad-config", "config-ignored"));
   }
 }

@@ -13,7 +13,11 @@ import java.util.List;
  *
  * @param noKey whether its address may transfer these zones without TSIG. It is stored only if so
  */
-public record Secondary(Server server, List<ZonePattern> zones, @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean noKey) {
+public record Secondary(
+    Server server,
+    List<ZonePattern> zones,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean noKey) {
   public Secondary {
     if (noKey && server.key() != null) {
       throw Refusal.invalid("a secondary has a key or is admitted without one, not both");

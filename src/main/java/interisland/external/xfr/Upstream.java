@@ -1,6 +1,5 @@
 package interisland.external.xfr;
 
-import java.net.InetAddress;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -32,6 +31,7 @@ import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -142,7 +142,8 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   /** Whether this address may transfer the zone without TSIG. Any thread may call. */
   public boolean admitsWithoutKey(InetAddress client, Name apex) {
-    return secondaries.all().stream().anyMatch(each -> each.noKey() && each.server().isAt(client) && each.takes(apex));
+    return secondaries.all().stream()
+        .anyMatch(each -> each.noKey() && each.server().isAt(client) && each.takes(apex));
   }
 
   /** Any thread may call, with a snapshot of the zones. */

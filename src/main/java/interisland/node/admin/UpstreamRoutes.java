@@ -66,7 +66,8 @@ public final class UpstreamRoutes implements RouteGroup {
         "stale_after_s");
     router.post("/v1/admin/primaries/remove", this::unfollow, "zone", "drop");
     router.get("/v1/admin/secondaries", this::secondaries);
-    router.post("/v1/admin/secondaries/add", this::addSecondary, "address", "key", "patterns", "no_key");
+    router.post(
+        "/v1/admin/secondaries/add", this::addSecondary, "address", "key", "patterns", "no_key");
     router.post("/v1/admin/secondaries/remove", this::removeSecondary, "address");
   }
 
@@ -143,7 +144,8 @@ public final class UpstreamRoutes implements RouteGroup {
         Stream.of(call.parameter("patterns").orElse("*.").split(",", -1))
             .map(ZonePattern::of)
             .toList();
-    var _ = orders.give(new UpstreamCommand.AddSecondary(new Secondary(server(call), zones, noKey)));
+    var _ =
+        orders.give(new UpstreamCommand.AddSecondary(new Secondary(server(call), zones, noKey)));
     secondaries(call);
   }
 
@@ -159,7 +161,9 @@ public final class UpstreamRoutes implements RouteGroup {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode rows = body.putArray("secondaries");
     for (Secondary secondary : orders.read(() -> List.copyOf(island.upstream().secondaries()))) {
-      describe(rows.addObject(), secondary.server()).put("no_key", secondary.noKey()).putPOJO("patterns", secondary.zones());
+      describe(rows.addObject(), secondary.server())
+          .put("no_key", secondary.noKey())
+          .putPOJO("patterns", secondary.zones());
     }
     call.json(200, body);
   }

@@ -1,13 +1,11 @@
 package interisland.node.config;
 
-import interisland.base.codec.Sha256;
 import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,7 +106,7 @@ public final class ConfigWatch {
               values.put("dns", gateway.dns());
               values.put("peer", gateway.peer());
               values.put("dns_tls", gateway.dnsTls());
-values.put("http_tls", gateway.httpTls().isPresent());
+              values.put("http_tls", gateway.httpTls().isPresent());
               values.put("workers", gateway.workers());
             });
     return values;

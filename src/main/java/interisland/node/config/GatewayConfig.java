@@ -1,6 +1,5 @@
 package interisland.node.config;
 
-import java.time.Duration;
 import interisland.base.health.Refusal;
 import interisland.cluster.log.Member;
 import interisland.cluster.peer.PeerCredentials;
@@ -12,6 +11,7 @@ import interisland.replication.feed.FeedCommand;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +28,10 @@ import java.util.Set;
  * @param orders what it says of hidden zones, primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
- * @param waitForReply how long a DNS miss may be held if its reply is due by then, so that a new name resolves at the first try. It is zero by default, since a held miss does not get its ticket at once. Set it where a round trip takes under two seconds. See journal/waiting-for-replies.md
+ * @param waitForReply how long a DNS miss may be held if its reply is due by then, so that a new
+ *     name resolves at the first try. It is zero by default, since a held miss does not get its
+ *     ticket at once. Set it where a round trip takes under two seconds. See
+ *     journal/waiting-for-replies.md
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
@@ -88,7 +91,9 @@ public record GatewayConfig(
             .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
-        top.optional("wait_for_reply_s").map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S)))).orElse(Duration.ZERO),
+        top.optional("wait_for_reply_s")
+            .map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S))))
+            .orElse(Duration.ZERO),
         secrets.secret(),
         secrets.peerTls());
   }

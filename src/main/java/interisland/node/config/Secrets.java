@@ -1,6 +1,5 @@
 package interisland.node.config;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import interisland.base.health.Refusal;
 import interisland.cluster.peer.PeerCredentials;
 import interisland.dns.ZonePattern;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.EnumSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package interisland.node.gateway;
 
-import interisland.serve.dns.HeldMisses;
 import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
@@ -28,6 +27,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.origin.update.Updater;
+import interisland.serve.dns.HeldMisses;
 import interisland.serve.dns.RequestDispatcher;
 import interisland.ticket.BatchingIssuer;
 import interisland.ticket.Journal;
@@ -132,7 +132,7 @@ public final class Gateway {
     SignedRequests exchange =
         new KeyedExchange(
             identity.access(),
- island.upstream()::admitsWithoutKey,
+            island.upstream()::admitsWithoutKey,
             updater::update,
             transfers,
             refresher,
@@ -264,8 +264,8 @@ public final class Gateway {
   }
 
   public HeldMisses heldMisses() {
- return heldMisses;
-}
+    return heldMisses;
+  }
 
   public RequestDispatcher answerer() {
     return answerer;

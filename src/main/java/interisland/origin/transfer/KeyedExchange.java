@@ -1,8 +1,5 @@
 package interisland.origin.transfer;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetAddress;
-import java.util.function.BiPredicate;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.base.time.Loop;
@@ -15,6 +12,7 @@ import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
 import interisland.origin.update.Updater;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Clock;
 import java.util.List;
@@ -23,9 +21,11 @@ import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
@@ -83,7 +83,7 @@ public final class KeyedExchange implements SignedRequests {
     this.random = random;
     this.notifications = notifications;
     this.access = access;
-this.needsNoKey = needsNoKey;
+    this.needsNoKey = needsNoKey;
     this.updater = updater;
     this.transfers = transfers;
     this.loop = loop;
@@ -209,7 +209,9 @@ this.needsNoKey = needsNoKey;
       return notified(request);
     }
     if (opcode == Opcode.QUERY) {
-      if (!isOpenTransfer(request)) { request.require(Right.TRANSFER); }
+      if (!isOpenTransfer(request)) {
+        request.require(Right.TRANSFER);
+      }
       return transfers.serve(request);
     }
     request.require(Right.UPDATE);

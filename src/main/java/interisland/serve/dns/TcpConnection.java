@@ -106,7 +106,7 @@ final class TcpConnection implements SignedRequests.Replies {
       SelectionKey selected = register();
       socketFull &= !selected.isWritable();
       if (selected.isReadable()) {
-read();
+        read();
       }
       wake();
     } catch (IOException | CancelledKeyException gone) {

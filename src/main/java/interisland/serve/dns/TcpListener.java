@@ -1,8 +1,5 @@
 package interisland.serve.dns;
 
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 import interisland.base.udp.Families;
 import interisland.cluster.fence.FencePort;
 import interisland.serve.ConnectionBudget;
@@ -23,7 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +58,7 @@ final class TcpListener implements AutoCloseable {
   private final RequestDispatcher answerer;
   private final Limits limits;
 
-/** Gives each new connection's certificate. Null on the plain port. */
+  /** Gives each new connection's certificate. Null on the plain port. */
   private final @Nullable Supplier<SSLContext> tls;
 
   final ConnectionBudget budget = new ConnectionBudget(MAX_HELD_BYTES);
@@ -73,9 +73,10 @@ final class TcpListener implements AutoCloseable {
       int threads,
       RequestDispatcher answerer,
       FencePort port,
-      Limits limits, @Nullable Supplier<SSLContext> tls)
+      Limits limits,
+      @Nullable Supplier<SSLContext> tls)
       throws IOException {
- this.tls = tls;
+    this.tls = tls;
     this.answerer = answerer;
     this.limits = limits;
     this.socket = ServerSocketChannel.open(Families.of(address)).socket();
@@ -127,7 +128,11 @@ final class TcpListener implements AutoCloseable {
   private void admit(SocketChannel channel) {
     nextWorker = (nextWorker + 1) % workers.size();
     TcpConnection connection =
-        new TcpConnection(tls == null ? new TcpStream(channel) : new TlsStream(channel, tls.get()), workers.get(nextWorker), this, answerer.access);
+        new TcpConnection(
+            tls == null ? new TcpStream(channel) : new TlsStream(channel, tls.get()),
+            workers.get(nextWorker),
+            this,
+            answerer.access);
     Group group = groupOf(connection);
     makeRoom(group);
     counters().add(Counters.Event.TCP_ACCEPTED, 1);

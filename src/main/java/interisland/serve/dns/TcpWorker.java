@@ -63,7 +63,11 @@ final class TcpWorker implements AutoCloseable {
     this.probes = port.openProbeChannel();
     probes.register(selector, SelectionKey.OP_READ);
     this.lobby = new PendingBatches<>(answerer.fence, port.from(probes), this::finish);
-    this.thread = Thread.ofPlatform().name((tls ? "dns-tls-" : "dns-tcp-") + (place + 1)).daemon().unstarted(() -> run(tls));
+    this.thread =
+        Thread.ofPlatform()
+            .name((tls ? "dns-tls-" : "dns-tcp-") + (place + 1))
+            .daemon()
+            .unstarted(() -> run(tls));
     thread.start();
   }
 
@@ -82,7 +86,9 @@ final class TcpWorker implements AutoCloseable {
 
   private void run(boolean tls) {
     // Anyone can ask for handshakes, which must not take the CPU from the log.
-    if (!tls) { ThreadPriority.WRITES.claim(); }
+    if (!tls) {
+      ThreadPriority.WRITES.claim();
+    }
     try (selector;
         probes) {
       while (!stopped) {

@@ -1,7 +1,5 @@
 package interisland.serve.http;
 
-import java.nio.channels.ServerSocketChannel;
-import java.net.StandardSocketOptions;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
@@ -9,7 +7,9 @@ import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +18,6 @@ import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MetaData;
-import org.eclipse.jetty.http2.frames.ResetFrame;
 import org.eclipse.jetty.http2.server.AbstractHTTP2ServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
@@ -74,7 +73,9 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Starts to serve a socket that {@link #listen} has opened. */
-  public ApiServer(ServerSocketChannel socket, Optional<SSLContext> tls, Access access, List<RouteGroup> groups) throws IOException {
+  public ApiServer(
+      ServerSocketChannel socket, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
+      throws IOException {
     this(socket, tls, access, groups, Runtime.getRuntime().maxMemory());
   }
 
@@ -149,7 +150,8 @@ public final class ApiServer implements AutoCloseable {
         new RateControl.Factory() {
           @Override
           public RateControl newRateControl(EndPoint socket) {
-return new FrameAllowance(usual.newRateControl(socket), () -> socket.getConnection().getBytesOut());
+            return new FrameAllowance(
+                usual.newRateControl(socket), () -> socket.getConnection().getBytesOut());
           }
         });
     http2.addEventListener(

@@ -1,12 +1,12 @@
 package interisland.serve.http;
 
 import java.util.function.LongSupplier;
-import org.eclipse.jetty.io.RateControl;
 import org.eclipse.jetty.http2.frames.DataFrame;
 import org.eclipse.jetty.http2.frames.PingFrame;
 import org.eclipse.jetty.http2.frames.PriorityFrame;
 import org.eclipse.jetty.http2.frames.ResetFrame;
 import org.eclipse.jetty.http2.frames.WindowUpdateFrame;
+import org.eclipse.jetty.io.RateControl;
 
 /**
  * Jetty ends an HTTP/2 connection after 128 frames in a second that advance no call. A sound client

@@ -1,6 +1,5 @@
 package interisland.tools.cli;
 
-import interisland.node.TlsPorts;
 import static interisland.tools.client.Wording.count;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
+import interisland.node.TlsPorts;
 import interisland.node.config.FederationFile;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
@@ -20,10 +20,8 @@ import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
 import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
-import interisland.serve.http.ServerTls;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -143,12 +141,21 @@ final class CheckCommand implements Callable<Integer> {
     long now = config.clock().now();
     config.federation().parties().stream()
         .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
-        .flatMapToLong(party -> routes.arrival(self, party.name(), now).stream()
-            .flatMap(open -> routes.roundTrip(self, party.name(), open).stream().map(back -> back - open)))
+        .flatMapToLong(
+            party ->
+                routes.arrival(self, party.name(), now).stream()
+                    .flatMap(
+                        open ->
+                            routes.roundTrip(self, party.name(), open).stream()
+                                .map(back -> back - open)))
         .map(roundTripMs -> Math.ceilDiv(roundTripMs, 1000) + 1)
         .filter(seconds -> seconds <= GatewayConfig.MAX_WAIT_FOR_REPLY_S)
         .max()
-        .ifPresent(seconds -> warnings.add("the plan has a short link, yet a host's first try for a new name gets only a ticket. To answer it, set wait_for_reply_s = " + seconds));
+        .ifPresent(
+            seconds ->
+                warnings.add(
+                    "the plan has a short link, yet a host's first try for a new name gets only a ticket. To answer it, set wait_for_reply_s = "
+                        + seconds));
   }
 
   private static String node(NodeConfig config, List<String> warnings) {
@@ -166,7 +173,9 @@ final class CheckCommand implements Callable<Integer> {
             gateway -> {
               gateway.peerTls().context();
               var _ = TlsPorts.certificate(gateway);
-if (gateway.waitForReply().isZero()) { suggestWait(config, warnings); }
+              if (gateway.waitForReply().isZero()) {
+                suggestWait(config, warnings);
+              }
               return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),

@@ -1,9 +1,9 @@
 package interisland.tools.cli;
 
-import interisland.node.recovery.FoundingNote;
 import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
+import interisland.node.recovery.FoundingNote;
 import interisland.origin.serial.Leaps;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,11 +68,7 @@ final class FormCommand implements Callable<Integer> {
       return 0;
     }
     long formed =
-        Founder.form(
-            config,
-given,
-            leap != null ? leap : rebuilt ? Leaps.REBUILT : 0,
-            isNew);
+        Founder.form(config, given, leap != null ? leap : rebuilt ? Leaps.REBUILT : 0, isNew);
     output.result(
         new TreeMap<>(
             Map.of("node", config.node(), "data", config.data().toString(), "epoch", formed)),
@@ -89,9 +85,21 @@ given,
 
   /** The epoch is not known if the config lies where nothing can be written. */
   private void reportRepeat(NodeConfig config) {
-    Map<String, Object> result = new TreeMap<>(Map.of("node", config.node(), "data", config.data().toString(), "changed", false));
-    FoundingNote.read(config).stream().filter(line -> line.matches("[0-9]{1,18}")).forEach(line -> result.put("epoch", Long.valueOf(line)));
-    output.result(result, () -> "%s already holds a node's state%s. Nothing was changed.".formatted(config.data(), result.containsKey("epoch") ? ", begun with --epoch " + result.get("epoch") : ""));
+    Map<String, Object> result =
+        new TreeMap<>(
+            Map.of("node", config.node(), "data", config.data().toString(), "changed", false));
+    FoundingNote.read(config).stream()
+        .filter(line -> line.matches("[0-9]{1,18}"))
+        .forEach(line -> result.put("epoch", Long.valueOf(line)));
+    output.result(
+        result,
+        () ->
+            "%s already holds a node's state%s. Nothing was changed."
+                .formatted(
+                    config.data(),
+                    result.containsKey("epoch")
+                        ? ", begun with --epoch " + result.get("epoch")
+                        : ""));
   }
 
   private String others(NodeConfig config, long formed) {

@@ -33,7 +33,9 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = "Write a new site's configs and keys, and its entry for the federation file.")
 final class InitCommand implements Callable<Integer> {
-  private static final String SHORT_LINK = "\nOn a link with a round trip of a second or so, add `wait_for_reply_s = 2` at the top of each config," + "\nso that a new name resolves at the first try. `interisland check CONFIG` says if the plan allows it.";
+  private static final String SHORT_LINK =
+      "\nOn a link with a round trip of a second or so, add `wait_for_reply_s = 2` at the top of each config,"
+          + "\nso that a new name resolves at the first try. `interisland check CONFIG` says if the plan allows it.";
 
   @Parameters(paramLabel = "NAME", description = "The island's or relay's name.")
   private String name = "";
@@ -182,7 +184,7 @@ final class InitCommand implements Callable<Integer> {
                     + first
                     + "    (once; it prints the command for the others)",
             first,
- isRelay ? "" : SHORT_LINK);
+            isRelay ? "" : SHORT_LINK);
   }
 
   private static InetAddress host(String text) {

@@ -1,12 +1,12 @@
 package interisland.tools.cli;
 
-import picocli.CommandLine.Option;
 import static interisland.tools.cli.Output.cell;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -33,7 +33,9 @@ final class SecondaryCommands {
         description = "Its zones, such as earth. or '*.earth.'. Default: all.")
     private List<String> patterns = new ArrayList<>();
 
-    @Option(names = "--no-key", description = "Let this one address transfer these zones without TSIG, as Unbound must.")
+    @Option(
+        names = "--no-key",
+        description = "Let this one address transfer these zones without TSIG, as Unbound must.")
     private boolean noKey;
 
     @Override
@@ -45,7 +47,8 @@ final class SecondaryCommands {
           address,
           "key",
           key,
-          "no_key", noKey ? true : null,
+          "no_key",
+          noKey ? true : null,
           "patterns",
           patterns.isEmpty() ? null : String.join(",", patterns));
     }
@@ -90,7 +93,11 @@ final class SecondaryCommands {
   private static String secondaries(JsonNode result) {
     return Output.table(
         result.path("secondaries"),
-        row -> List.of(cell(row, "address"), row.path("no_key").asBoolean(false) ? "not needed" : cell(row, "key"), Order.list(row.path("patterns"))),
+        row ->
+            List.of(
+                cell(row, "address"),
+                row.path("no_key").asBoolean(false) ? "not needed" : cell(row, "key"),
+                Order.list(row.path("patterns"))),
         "SECONDARY",
         "KEY",
         "ZONES");

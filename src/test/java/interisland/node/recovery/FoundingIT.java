@@ -150,7 +150,8 @@ class FoundingIT {
     assertThat(Shell.interisland("form", config(1)).ok())
         .contains("already holds", "--epoch " + epoch, "Nothing was changed");
     for (String other : List.of("--rebuilt", "--epoch=" + (epoch + 1))) {
-      assertThat(Shell.interisland("form", config(1), other).err()).contains("already holds", "--epoch " + epoch);
+      assertThat(Shell.interisland("form", config(1), other).err())
+          .contains("already holds", "--epoch " + epoch);
     }
   }
 

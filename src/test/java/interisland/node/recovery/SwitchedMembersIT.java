@@ -30,7 +30,8 @@ class SwitchedMembersIT {
       assertThat(BackupFile.check(backup).isFromBeforeSwitch()).isTrue();
       assertThat(drill.lab().command("status", "--version").ok()).contains("0.5");
       drill.kill("earth-2");
-      assertThat(Shell.interisland("form", drill.config("earth-2")).ok()).contains("Nothing was changed");
+      assertThat(Shell.interisland("form", drill.config("earth-2")).ok())
+          .contains("Nothing was changed");
       Shell.interisland("vouch", drill.config("earth-2")).ok();
       assertThat(Shell.interisland("salvage", drill.config("earth-2")).out()).contains("earth.");
       Path old = drill.file("old");

@@ -72,7 +72,7 @@ final class ExchangeRig {
                       "reader.",
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
-(_, _) -> false,
+          (_, _) -> false,
           (message, connection) -> updater.update(message, connection),
           transfers,
           Notifications.NONE,

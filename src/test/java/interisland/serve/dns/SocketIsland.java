@@ -81,7 +81,7 @@ final class SocketIsland implements AutoCloseable {
       SignedRequests exchange =
           new KeyedExchange(
               access,
-(_, _) -> false,
+              (_, _) -> false,
               (_, _) -> CompletableFuture.completedFuture(0),
               transfers,
               Notifications.NONE,

@@ -52,7 +52,7 @@ class FloodTest {
   private final List<Socket> sockets = new ArrayList<>();
   private final ApiServer server =
       new ApiServer(
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          ApiServer.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
           Optional.empty(),
           new Access(
               List.of(new Token(TOKEN, Grant.everything("all"))),

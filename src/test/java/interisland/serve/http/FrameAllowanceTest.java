@@ -18,7 +18,11 @@ class FrameAllowanceTest {
   private final FrameAllowance allowance = new FrameAllowance(_ -> false, () -> sent);
 
   static List<Frame> frames() {
-    return List.of(new WindowUpdateFrame(1, 1), new PingFrame(false), new PriorityFrame(1, 0, 1, false), new DataFrame(1, ByteBuffer.allocate(1), false));
+    return List.of(
+        new WindowUpdateFrame(1, 1),
+        new PingFrame(false),
+        new PriorityFrame(1, 0, 1, false),
+        new DataFrame(1, ByteBuffer.allocate(1), false));
   }
 
   private long allowed(Frame frame) {

@@ -1,6 +1,5 @@
 package interisland.tools.cli;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -86,14 +86,15 @@ class CommandsTest {
         "[http_tls]\ncertificate='http.pem'\nkey='http.key'\n[members]");
     Alarms alarms = new Alarms();
     List<NodeConfig> taken = new ArrayList<>();
-    var watch = new ConfigWatch(NodeConfig.read(folder.resolve("earth-1.toml")), alarms, taken::add);
+    var watch =
+        new ConfigWatch(NodeConfig.read(folder.resolve("earth-1.toml")), alarms, taken::add);
     watch.poll();
     watch.poll();
     assertThat(taken).hasSize(1);
     Files.writeString(certificate, "renewed");
     watch.poll();
     assertThat(taken).hasSize(2);
-assertThat(alarms.active()).isEmpty();
+    assertThat(alarms.active()).isEmpty();
   }
 
   @Test
@@ -238,9 +239,13 @@ assertThat(alarms.active()).isEmpty();
   @Test
   void aWaitForRepliesIsSuggestedOnlyOnAShortLink() throws IOException {
     initEarth();
-    assertThat(run("init ship --dir DIR/ship --number 9 --host 127.0.0.9").ok()).contains("wait_for_reply_s");
-    Files.writeString(folder.resolve("federation.toml"),
-        Files.readString(folder.resolve("party.toml")) + Files.readString(folder.resolve("ship/party.toml")) + """
+    assertThat(run("init ship --dir DIR/ship --number 9 --host 127.0.0.9").ok())
+        .contains("wait_for_reply_s");
+    Files.writeString(
+        folder.resolve("federation.toml"),
+        Files.readString(folder.resolve("party.toml"))
+            + Files.readString(folder.resolve("ship/party.toml"))
+            + """
         [[contacts]]
         from = "earth"
         to = "ship"

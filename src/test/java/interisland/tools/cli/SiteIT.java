@@ -78,7 +78,8 @@ class SiteIT {
     Files.writeString(luna.resolve("federation.toml"), federation);
 
     Shell.interisland("form", earth.resolve("earth-1.toml")).ok();
-    assertThat(Shell.interisland("form", earth.resolve("earth-1.toml")).ok()).contains("Nothing was changed");
+    assertThat(Shell.interisland("form", earth.resolve("earth-1.toml")).ok())
+        .contains("Nothing was changed");
     List<String> others =
         Shell.interisland("form", luna.resolve("luna-1.toml"))
             .ok()
