@@ -723,6 +723,7 @@ paths:
         - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
         - {name: key, in: query, schema: {type: string}, description: "The name of a TSIG key of the secrets file."}
         - {name: patterns, in: query, schema: {type: string}, description: "Its zones, with commas between; all by default."}
+        - {name: no_key, in: query, schema: {type: boolean}, description: "Let this address transfer these zones without TSIG."}
       requestBody:
         description: "Optional: a new TSIG key, as algorithm:name:base64."
         content:
@@ -1187,6 +1188,7 @@ components:
       properties:
         address: {type: string}
         key: {type: [string, "null"]}
+        no_key: {type: boolean}
         patterns: {type: array, items: {type: string}}
     Resolvers:
       type: object

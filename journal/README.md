@@ -18,6 +18,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
+| [waiting-for-replies](waiting-for-replies.md) | holding a miss on a short link |
+| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, and transfers without a key |
 | [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates

@@ -6,16 +6,20 @@ import interisland.base.time.AgreedTime;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
+import interisland.external.xfr.Failover;
 import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.LocalZones;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +27,8 @@ import org.xbill.DNS.Type;
 
 /**
  * The leader's work for one way out: it resolves each name when it is first wanted, and again by
- * its TTL. Only changes and the zone's oldest confirmation reach the log, so a new leader looks at
- * every name. The state loop owns it.
+ * its TTL and its use. Only changes and the zone's oldest confirmation reach the log, so a new
+ * leader looks at every name. The state loop owns it.
  */
 final class Fetcher {
   private static final int NAMES_AT_ONCE = 32;
@@ -33,14 +37,31 @@ final class Fetcher {
   private static final int PATIENCE = 3;
 
   private static final int FAILURES_AN_ALARM = 5;
+
+  /** Sound names may all be idle, so one is tried before broken names raise the alarm. */
+  private static final int FAILURES_A_PROBE = 3;
+
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
   private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
 
+  /** The sound replies are kept for at most this many names of which another type fails. */
+  private static final int MAX_PARTLY_ANSWERED = 10_000;
+
+  /** Together their queries stay under the 150 that dnsmasq takes at once. */
   private enum Queue {
-    NEW,
-    SOUND,
-    FAILING
+    NEW(80),
+    SOUND(32),
+    FAILING(16);
+
+    final int queriesAtOnce;
+
+    Queue(int queriesAtOnce) {
+      this.queriesAtOnce = queriesAtOnce;
+    }
   }
+
+  /** The sound replies of a look that began then. They stand until the name is due again. */
+  private record Replies(Map<Integer, Inquiry.Part> parts, long beganAt, long until) {}
 
   /**
    * The failures of a new name.
@@ -67,6 +88,14 @@ final class Fetcher {
 
   private final Map<Name, Streak> streaks = new HashMap<>();
 
+  private final Map<Name, Replies> partlyAnswered = new HashMap<>();
+  private final List<QueryWindow> windows = new ArrayList<>();
+  private final Failover failover;
+  private final RefreshPace pace;
+
+  /** The name that last had a sound reply for every type. */
+  private @Nullable Name lastSound;
+
   /** The number under which its commands count. */
   private final long lead;
 
@@ -84,6 +113,8 @@ final class Fetcher {
     this.lead = lead;
     way = outside.way(zone.apex);
     trouble = outside.trouble(zone.apex);
+    failover = new Failover(client.clock());
+    pace = new RefreshPace(way.minTtlS(), bound());
     fetching = agenda(Queue.NEW);
     refreshing = agenda(Queue.SOUND);
     retrying = agenda(Queue.FAILING);
@@ -116,7 +147,24 @@ final class Fetcher {
     fetching.add(name, Agenda.AT_ONCE + turn.level());
   }
 
+  /** A name that had been idle is looked at as soon as its TTL has run out. */
+  void used(Name name) {
+    if (zone.entry(name) != null) {
+      pace.used(name, replica.clock().now()).ifPresent(dueAt -> refreshBy(name, dueAt));
+    }
+  }
+
+  private void refreshBy(Name name, long dueAt) {
+    partlyAnswered.remove(name);
+    Entry entry = zone.entry(name);
+    if (entry != null && entry.isSound() && zone.zone().verdict(name) != null) {
+      refreshing.add(name, dueAt);
+    }
+  }
+
   void forget(Name name) {
+    pace.forget(name);
+    partlyAnswered.remove(name);
     fetching.remove(name);
     refreshing.remove(name);
     retrying.remove(name);
@@ -129,6 +177,7 @@ final class Fetcher {
     fetching.close();
     refreshing.close();
     retrying.close();
+    windows.forEach(QueryWindow::close);
   }
 
   /** What was confirmed by a clock that has since been set back is old until it is seen again. */
@@ -159,11 +208,14 @@ final class Fetcher {
   }
 
   private Agenda agenda(Queue queue) {
+    QueryWindow window = new QueryWindow(replica.loop(), queue.queriesAtOnce);
+    windows.add(window);
     return new Agenda(
         replica,
         NAMES_AT_ONCE,
         (name, failures) ->
-            look(name, failures).thenApplyAsync(next -> place(name, queue, next), replica.loop()));
+            look(name, failures, window)
+                .thenApplyAsync(next -> place(name, queue, next), replica.loop()));
   }
 
   /** Hands a held name to another agenda, if its last look has shown that it belongs there. */
@@ -178,7 +230,7 @@ final class Fetcher {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
-  private CompletableFuture<Agenda.Next> look(Name name, int failures) {
+  private CompletableFuture<Agenda.Next> look(Name name, int failures, QueryWindow window) {
     Entry entry = zone.entry(name);
     if (entry == null) {
       streaks.remove(name);
@@ -190,16 +242,18 @@ final class Fetcher {
     if (entry.abandoned()) {
       return commit(new OutsideCommand.Forgive(zone.apex, name), Agenda.Next.NEVER);
     }
-    long beganAt = replica.clock().now();
+    Replies earlier = takeReplies(name);
     long successesAtStart = successes;
     return new Inquiry(
             client,
+            failover,
+            window,
             way,
             replica.zones().snapshot(),
             name,
             zone.zone().verdict(name) != null,
             FormerOverrides.includes(replica, name))
-        .run()
+        .run(earlier.parts)
         .handleAsync(
             (finding, failure) -> {
               Entry now = zone.entry(name);
@@ -208,12 +262,12 @@ final class Fetcher {
               }
               boolean extra = failure == null && finding.hasExpiredPart() && isExtra(failures);
               Look look =
-                  new Look(name, now, zone.zone().verdict(name), beganAt, successesAtStart, extra);
+                  new Look(name, now, zone.zone().verdict(name), earlier, successesAtStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
               return OverrideFilter.repeatsOverride(replica, name, finding.verdict())
-                  ? look.repeatOverride()
+                  ? look.keepOld()
                   : look.take(finding, failures)
                       .thenApply(
                           next ->
@@ -223,6 +277,15 @@ final class Fetcher {
             },
             replica.loop())
         .thenCompose(next -> next);
+  }
+
+  /** The replies that a look may begin with. If there are any, it counts from their time. */
+  private Replies takeReplies(Name name) {
+    long now = replica.clock().now();
+    Replies kept = partlyAnswered.remove(name);
+    return kept != null && kept.beganAt <= now && now < kept.until
+        ? kept
+        : new Replies(Map.of(), now, now);
   }
 
   /**
@@ -235,6 +298,9 @@ final class Fetcher {
     private final long beganAt;
     private final long successesAtStart;
 
+    /** False if it repeated only the types that had failed, which says nothing of the resolver. */
+    private final boolean askedAll;
+
     /** See {@link Fetcher#isExtra}. */
     private final boolean extra;
 
@@ -242,7 +308,7 @@ final class Fetcher {
         Name name,
         Entry entry,
         @Nullable Verdict held,
-        long beganAt,
+        Replies earlier,
         long successesAtStart,
         boolean extra) {
       this.extra = extra;
@@ -250,10 +316,15 @@ final class Fetcher {
       this.name = name;
       this.entry = entry;
       this.held = held;
-      this.beganAt = beganAt;
+      beganAt = earlier.beganAt;
+      askedAll = earlier.parts.isEmpty();
     }
 
     CompletableFuture<Agenda.Next> take(Inquiry.Finding finding, int failures) {
+      if (!finding.reusable().isEmpty() && partlyAnswered.size() < MAX_PARTLY_ANSWERED) {
+        long until = beganAt + pace.pauseMs(name, finding.ttlS(), beganAt);
+        partlyAnswered.put(name, new Replies(finding.reusable(), beganAt, until));
+      }
       if (held == null) {
         // It may be refreshing. And only a time of its own can show that the name is old.
         if (finding.stale() && (failures == 0)) {
@@ -271,7 +342,8 @@ final class Fetcher {
       }
       Renewal renewal = Renewal.of(name, held, finding);
       if (renewal.unconfirmed().isEmpty()) {
-        return store(renewal, succeed(finding));
+        return fetchNewTarget(held, renewal.plain())
+            .thenCompose(ready -> ready ? store(renewal, succeed(finding)) : keepOld());
       }
 
       if (renewal.unconfirmed().contains(Verdict.EVERY_TYPE)) {
@@ -279,6 +351,21 @@ final class Fetcher {
       }
       var _ = succeed(finding);
       return store(renewal, retry());
+    }
+
+    /** See {@link AliasTarget#fetch}. */
+    private CompletableFuture<Boolean> fetchNewTarget(Verdict before, Verdict after) {
+      for (Rr record : after.records()) {
+        if (record.type() == Type.CNAME && !before.records().contains(record)) {
+          return new AliasTarget(
+                  replica,
+                  outside,
+                  Name.fromWire(record.data()),
+                  target -> led(new OutsideCommand.WantTarget(zone.apex, name, target)))
+              .fetch();
+        }
+      }
+      return CompletableFuture.completedFuture(true);
     }
 
     /**
@@ -300,13 +387,18 @@ final class Fetcher {
     }
 
     private Agenda.Next succeed(Inquiry.Finding finding) {
-      successes++;
-      succeededAt = beganAt;
+      if (askedAll) {
+        successes++;
+        succeededAt = beganAt;
+        endTrouble();
+      }
       streaks.remove(name);
-      endTrouble();
-      long ttlMs = finding.failures().isEmpty() ? 1000 * finding.ttlS() : 0;
-      long pauseMs = Math.max(1000L * way.minTtlS(), Math.min(ttlMs, bound() / 4));
-      long tookMs = Math.max(0, replica.clock().now() - beganAt);
+      boolean whole = finding.failures().isEmpty();
+      lastSound = whole ? name : lastSound;
+      // A type that fails is tried again a pause after this try, however old the other replies are.
+      long from = whole || askedAll ? beganAt : replica.clock().now();
+      long pauseMs = pace.pauseMs(name, whole ? finding.ttlS() : 0, from);
+      long tookMs = Math.max(0, replica.clock().now() - from);
       return new Agenda.Next(Math.max(0, pauseMs - tookMs), false);
     }
 
@@ -315,12 +407,17 @@ final class Fetcher {
         trouble =
             "%s failed %d times in a row, last for %s: %s. Held names are still served, and age"
                 .formatted(way.resolver(), FAILURES_AN_ALARM, name, cause);
+      } else if (!extra && failuresInARow == FAILURES_A_PROBE && lastSound != null) {
+        refreshBy(lastSound, replica.clock().now());
       }
       return confirmNothing();
     }
 
-    /** A reply that repeats an override confirms nothing, but shows that the resolver works. */
-    CompletableFuture<Agenda.Next> repeatOverride() {
+    /**
+     * A reply that repeats an override, or whose alias leads to a failing name, confirms nothing.
+     * But it shows that the resolver works.
+     */
+    CompletableFuture<Agenda.Next> keepOld() {
       endTrouble();
       return confirmNothing();
     }

@@ -41,6 +41,11 @@ public final class Fetchers {
           }
 
           @Override
+          public void used(Name name) {
+            fetchers.values().forEach(fetcher -> fetcher.used(name));
+          }
+
+          @Override
           public void dropped(Name apex, Name name) {
             Fetcher fetcher = fetchers.get(apex);
             if (fetcher != null) {
@@ -48,6 +53,7 @@ public final class Fetchers {
             }
           }
         });
+    outside.uses.start();
     outside.onChange(this::stop);
     replica.loop().repeat(2 * TICK_MS, this::tickTwiceIfFetching);
   }

@@ -5,6 +5,8 @@ import static interisland.external.xfr.DnsClient.unsound;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.DnsClient;
+import interisland.external.xfr.Failover;
+import interisland.external.xfr.Server;
 import interisland.zone.Admission;
 import interisland.zone.Verdict;
 import interisland.zone.Zones;
@@ -31,19 +33,27 @@ import org.xbill.DNS.Type;
  * Makes one name's verdict out of a resolver's replies, a type at a time. The reply for A settles
  * whether the name is an alias. Some servers deny a whole name for a type that it lacks (RFC 4074),
  * so it is absent only if it is denied for every type. The verdict lists the types that got a sound
- * reply, so that no other is ever denied. Any thread may call.
+ * reply, so that no other is ever denied. The window's loop starts it.
  *
  * @param zones the island's, by which an override's denial is known
  * @param held if so, an expired reply for a type other than A counts as that type's failure
  * @param wasOverridden whether a cache may still have a denial from an override that has ended
  */
 record Inquiry(
-    DnsClient client, WayOut way, Zones zones, Name name, boolean held, boolean wasOverridden) {
+    DnsClient client,
+    Failover failover,
+    QueryWindow window,
+    WayOut way,
+    Zones zones,
+    Name name,
+    boolean held,
+    boolean wasOverridden) {
   /** A type whose records would take a name past this is left unknown. */
   static final int MAX_VERDICT_BYTES = 64 << 10;
 
   static final String EXPIRED = "it has only an expired answer";
 
+  private static final String DISAGREE = "its replies about the name disagree";
   private static final int RECORD_OVERHEAD_BYTES = 8;
 
   /**
@@ -53,49 +63,54 @@ record Inquiry(
    * @param failures why each type that is not known is not
    * @param denied whether every sound reply denied the name
    * @param stale whether the resolver said that some reply had expired
+   * @param reusable the sound replies by type, if only the others need to be asked for again
    */
   record Finding(
       Verdict verdict,
       long ttlS,
       SortedMap<Integer, String> failures,
       boolean denied,
-      boolean stale) {
+      boolean stale,
+      Map<Integer, Part> reusable) {
     boolean hasExpiredPart() {
       return stale || failures.containsValue(EXPIRED);
     }
   }
 
   /** One reply. */
-  private record Part(boolean absent, List<Rr> records, long ttlS, boolean stale) {
+  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale) {
     boolean isAlias() {
       return !records.isEmpty() && records.getFirst().type() == Type.CNAME;
     }
   }
 
-  /** Fails if the reply for A does. */
-  CompletableFuture<Finding> run() {
-    return ask(Type.A)
-        .thenCompose(
+  /** Asks for each type that has no earlier reply. Fails if the reply for A does. */
+  CompletableFuture<Finding> run(Map<Integer, Part> earlier) {
+    return ask(Type.A, earlier)
+        .thenComposeAsync(
             first -> {
               if (first.isAlias()) {
                 Verdict alias = new Verdict(Verdict.Kind.EXISTS, first.records, List.of());
                 return CompletableFuture.completedFuture(
-                    new Finding(alias, first.ttlS, new TreeMap<>(), false, first.stale));
+                    new Finding(alias, first.ttlS, new TreeMap<>(), false, first.stale, Map.of()));
               }
               Map<Integer, CompletableFuture<Part>> parts = new LinkedHashMap<>();
               for (int type : way.types()) {
                 parts.put(
-                    type, type == Type.A ? CompletableFuture.completedFuture(first) : ask(type));
+                    type,
+                    type == Type.A ? CompletableFuture.completedFuture(first) : ask(type, earlier));
               }
               return CompletableFuture.allOf(parts.values().toArray(CompletableFuture[]::new))
                   .handle((_, _) -> join(parts));
-            });
+            },
+            window.loop);
   }
 
   private Finding join(Map<Integer, CompletableFuture<Part>> parts) {
     List<Rr> records = new ArrayList<>();
     SortedSet<Integer> known = new TreeSet<>(List.of(Type.CNAME));
     SortedMap<Integer, String> failures = new TreeMap<>();
+    Map<Integer, Part> reusable = new TreeMap<>();
     long ttlS = WayOut.MAX_TTL_S;
     int bytes = 0;
     boolean stale = false;
@@ -112,13 +127,14 @@ record Inquiry(
               .mapToInt(record -> record.data().length + RECORD_OVERHEAD_BYTES)
               .sum();
       if (part.isAlias()) {
-        failures.put(type, "its replies about the name disagree");
+        failures.put(type, DISAGREE);
       } else if (held && part.stale && type != Type.A) {
         failures.put(type, EXPIRED);
       } else if (bytes + size > MAX_VERDICT_BYTES) {
         failures.put(type, "the name has over " + (MAX_VERDICT_BYTES >> 10) + " KiB of records");
       } else {
         known.add(type);
+        reusable.put(type, part);
         records.addAll(part.records);
         bytes += size;
         stale |= part.stale;
@@ -126,19 +142,34 @@ record Inquiry(
         ttlS = Math.min(ttlS, part.ttlS);
       }
     }
+    if (failures.isEmpty() || stale || failures.containsValue(DISAGREE)) {
+      reusable.clear();
+    }
     if (denied && failures.isEmpty()) {
-      return new Finding(way.denial(name), ttlS, failures, denied, stale);
+      return new Finding(way.denial(name), ttlS, failures, denied, stale, reusable);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);
     return new Finding(
-        new Verdict(Verdict.Kind.EXISTS, records, List.of()), ttlS, failures, denied, stale);
+        new Verdict(Verdict.Kind.EXISTS, records, List.of()),
+        ttlS,
+        failures,
+        denied,
+        stale,
+        reusable);
   }
 
-  private CompletableFuture<Part> ask(int type) {
+  private CompletableFuture<Part> ask(int type, Map<Integer, Part> earlier) {
+    Part known = earlier.get(type);
+    return known != null
+        ? CompletableFuture.completedFuture(known)
+        : window.send(() -> failover.ask(way.resolver(), server -> ask(server, type)));
+  }
+
+  private CompletableFuture<Part> ask(Server server, int type) {
     Message query = client.newQuery(name, type);
     query.getHeader().setFlag(Flags.RD);
-    return client.askWithEdns(way.resolver(), query).thenApply(reply -> read(reply, type));
+    return client.askWithEdns(server, query).thenApply(reply -> read(reply, type));
   }
 
   private Part read(Message reply, int type) {

@@ -63,6 +63,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   interface Watcher {
     default void wanted(Name apex, Name name, Turn turn) {}
 
+    default void used(Name name) {}
+
     default void dropped(Name apex, Name name) {}
   }
 
@@ -76,6 +78,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   private final MirroredTable<Name, String> troubles;
   private final Map<Name, OutsideZone> zones = new TreeMap<>();
   private final LeaderTask trimming;
+  final UseReports uses;
   private Watcher watcher = new Watcher() {};
 
   private Runnable changed = () -> {};
@@ -96,6 +99,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     ways = new MirroredTable<>(replica.store(), keyspace().key(0), Name.class, WayOut.class);
     troubles = new MirroredTable<>(replica.store(), keyspace().key(1), Name.class, String.class);
     trimming = new LeaderTask(replica, this::nextTrim);
+    uses = new UseReports(replica, partials);
     partials.resolveWith(this);
   }
 
@@ -227,6 +231,11 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   }
 
   @Override
+  public void used(Name name) {
+    watcher.used(name);
+  }
+
+  @Override
   public void lead() {
     trimming.lead();
   }
@@ -326,6 +335,16 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       case OutsideCommand.Preload preload -> {
         return preload(preload.names());
       }
+      case OutsideCommand.Used(Name apex, List<Name> names) -> {
+        uses.noteReported(names);
+        names.forEach(
+            zones.containsKey(apex) ? this::used : name -> partials.reportUse(apex, name));
+      }
+      case OutsideCommand.WantTarget(Name apex, Name alias, Name target) -> {
+        OutsideZone zone = zones.get(apex);
+        Entry entry = zone == null ? null : zone.entry(alias);
+        return entry != null && wantTarget(target, entry.rank().weight());
+      }
       case OutsideCommand.Lead(long number) -> {
         if (number != leadNumber() + 1) {
           return false;
@@ -385,13 +404,35 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   /** An alias is of no use without the names that it leads to, so they weigh no more than it. */
   private void wantTargets(Name alias, int weight) {
     List<Name> chain = partials.lookUp(alias, Type.A).chain();
-    Turn order = weight == Turn.ORDERED.weight() ? Turn.ORDERED : Turn.MIDDLE;
-    for (Name target : chain.subList(1, chain.size())) {
-      Zone home = replica.zones().snapshot().enclosing(target);
-      if (home != null && weight < Turn.HEAVIEST) {
-        var _ = wanted(home.apex(), target, new Turn(order.level(), weight));
-      }
+    if (weight < Turn.HEAVIEST) {
+      chain.subList(1, chain.size()).forEach(target -> wantTarget(target, weight));
     }
+  }
+
+  private boolean wantTarget(Name target, int weight) {
+    Turn order = weight == Turn.ORDERED.weight() ? Turn.ORDERED : Turn.MIDDLE;
+    Zone home = Misses.source(replica.zones().snapshot(), target);
+    return home != null && wanted(home.apex(), target, new Turn(order.level(), weight));
+  }
+
+  /** The name that a lookup of this one misses, if a resolver here is to bring it. */
+  @Nullable Name missingFrom(Name start) {
+    Answer answer = partials.lookUp(start, Type.A);
+    return answer.status() == Answer.Status.MISS && home(answer.last()) != null
+        ? answer.last()
+        : null;
+  }
+
+  /** Whether a wanted name has had no failure so far. */
+  boolean isSound(Name name) {
+    OutsideZone zone = home(name);
+    Entry entry = zone == null ? null : zone.entry(name);
+    return entry != null && entry.isSound();
+  }
+
+  private @Nullable OutsideZone home(Name name) {
+    Zone source = Misses.source(replica.zones().snapshot(), name);
+    return source == null ? null : zones.get(source.apex());
   }
 
   /** Does nothing if the name or its way out has gone since the command was proposed. */

@@ -36,6 +36,12 @@ public sealed interface OutsideCommand extends Command<Object> {
 
   record Resolved(Name apex, Name name, Verdict verdict) implements OutsideCommand {}
 
+  /** Hosts of this island have read these names of a resolver's zone, its own or another's. */
+  record Used(Name apex, List<Name> names) implements OutsideCommand {}
+
+  /** Fetches a name to which a held alias is about to lead. It gives whether the name will come. */
+  record WantTarget(Name apex, Name alias, Name target) implements OutsideCommand {}
+
   /** The first of a run of failures. */
   record Failed(Name apex, Name name) implements OutsideCommand {}
 

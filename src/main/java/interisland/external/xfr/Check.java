@@ -219,9 +219,13 @@ final class Check {
   }
 
   private CompletableFuture<Result> transfer(Source zone, Message query, OptionalInt from) {
-    heap.release();
-    TransferReader reader = new TransferReader(zone.apex(), from, heap);
-    return client.stream(zone.primary(), query, reader::read).thenApply(_ -> reader.result());
+    return soas.failover.ask(
+        zone.primary(),
+        address -> {
+          heap.release();
+          TransferReader reader = new TransferReader(zone.apex(), from, heap);
+          return client.stream(address, query, reader::read).thenApply(_ -> reader.result());
+        });
   }
 
   /** If an audit finds no difference, it needs no command of its own. */

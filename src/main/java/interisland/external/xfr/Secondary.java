@@ -19,6 +19,9 @@ public record Secondary(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean noKey) {
   public Secondary {
+    if (server.second() != null) {
+      throw Refusal.invalid("a secondary has one address; add the other as a secondary of its own");
+    }
     if (noKey && server.key() != null) {
       throw Refusal.invalid("a secondary has a key or is admitted without one, not both");
     }

@@ -1,5 +1,7 @@
 package interisland.external.xfr;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.health.Refusal;
 import interisland.dns.access.TsigKey;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,10 +17,34 @@ import org.jspecify.annotations.Nullable;
  * @param host an IP address as Java writes it. It may name an interface that a machine lacks, so
  *     only a {@link Dialer} parses it
  * @param key the TSIG key for it, as {@code algorithm:name:base64}
+ * @param second the address to {@linkplain Failover fail over} to, with the same key
  */
-public record Server(String host, int port, @Nullable String key) {
+public record Server(
+    String host,
+    int port,
+    @Nullable String key,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Server second) {
+  public Server(String host, int port, @Nullable String key) {
+    this(host, port, key, null);
+  }
+
+  /** A server with one address or two. */
+  public static Server of(List<InetSocketAddress> addresses, @Nullable TsigKey key) {
+    if (addresses.size() > 2 || Set.copyOf(addresses).size() < addresses.size()) {
+      throw Refusal.invalid("give one address, or two different ones with a comma between them");
+    }
+    Server first = of(addresses.getFirst(), key);
+    return addresses.size() == 1
+        ? first
+        : new Server(first.host, first.port, first.key, of(addresses.getLast(), key));
+  }
+
   public static Server of(InetSocketAddress address, @Nullable TsigKey key) {
     return new Server(address.getAddress().getHostAddress(), address.getPort(), text(key));
+  }
+
+  Server first() {
+    return new Server(host, port, key);
   }
 
   Server withKey(@Nullable TsigKey other) {
@@ -26,12 +52,13 @@ public record Server(String host, int port, @Nullable String key) {
   }
 
   boolean hasAddressOf(Server other) {
-    return host.equals(other.host) && port == other.port;
+    return toString().equals(other.toString());
   }
 
   /** Whether a packet's source is this server's host, on whichever interface it came. */
   boolean isAt(InetAddress source) {
-    return withoutScope(host).equals(withoutScope(source.getHostAddress()));
+    return withoutScope(host).equals(withoutScope(source.getHostAddress()))
+        || (second != null && second.isAt(source));
   }
 
   private static String withoutScope(String address) {
@@ -56,6 +83,9 @@ public record Server(String host, int port, @Nullable String key) {
   /** The address alone, so that the key reaches no log. */
   @Override
   public String toString() {
-    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    return (host.contains(":") ? "[" + host + "]" : host)
+        + ":"
+        + port
+        + (second == null ? "" : "," + second);
   }
 }

@@ -19,12 +19,14 @@ import org.xbill.DNS.Type;
  */
 final class SoaQueries {
   final DnsClient client;
+  final Failover failover;
 
   /** The addresses that were silent over UDP and replied over TCP, until they fail there too. */
   private final Set<String> tcpOnly = ConcurrentHashMap.newKeySet();
 
   SoaQueries(DnsClient client) {
     this.client = client;
+    failover = new Failover(client.clock());
   }
 
   static Message ixfr(DnsClient client, Rr held) {
@@ -35,6 +37,10 @@ final class SoaQueries {
 
   /** If the query is refused, the SOA is the one that opens an IXFR from ours. */
   CompletableFuture<Rr> ask(Server primary, Rr held) {
+    return failover.ask(primary, address -> askAt(address, held));
+  }
+
+  private CompletableFuture<Rr> askAt(Server primary, Rr held) {
     return query(primary, client.newQuery(held.owner(), Type.SOA))
         .exceptionallyCompose(
             failure ->

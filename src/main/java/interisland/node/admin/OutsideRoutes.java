@@ -59,7 +59,7 @@ public final class OutsideRoutes implements RouteGroup {
     WayOut way =
         new WayOut(
             Orders.zone(call),
-            Server.of(Addresses.parseServer(call.required("address")), null),
+            Server.of(Addresses.parseServers(call.required("address")), null),
             ZoneRoutes.boundOrUsual(call),
             number(call, "min_ttl_s", WayOut.DEFAULT_MIN_TTL_S),
             number(call, "max_names", WayOut.DEFAULT_MAX_NAMES),

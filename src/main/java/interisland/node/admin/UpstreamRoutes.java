@@ -188,6 +188,6 @@ public final class UpstreamRoutes implements RouteGroup {
     } else if (!given.isBlank()) {
       key = TsigKey.parse(given, Set.of(), List.of());
     }
-    return Server.of(Addresses.parseServer(call.required("address")), key);
+    return Server.of(Addresses.parseServers(call.required("address")), key);
   }
 }

@@ -5,6 +5,7 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Socket addresses as files and command lines give them. */
 public final class Addresses {
@@ -67,5 +68,10 @@ public final class Addresses {
     return new Refusal(
         Refusal.Reason.INVALID,
         "\"" + text + "\" is not an IP address and port, such as 192.0.2.1:53 or [2001:db8::1]:53");
+  }
+
+  /** Parses the addresses of a primary or a resolver, which have commas between them. */
+  public static List<InetSocketAddress> parseServers(String text) {
+    return Stream.of(text.split(",", -1)).map(each -> parseServer(each.strip())).toList();
   }
 }

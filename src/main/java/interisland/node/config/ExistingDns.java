@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the keys that name ordinary DNS servers, as the orders that an operator could give later.
@@ -60,7 +62,7 @@ final class ExistingDns {
 
   private static Supplier<WayOut> wayOut(Section section, long usualBound) {
     Name apex = section.key("zone").parsed(Name::of);
-    Server resolver = Server.of(section.key("address").address(), null);
+    Server resolver = server(section.key("address"), null);
     long bound = ZoneSource.staleAfter(section, usualBound);
     int minTtlS =
         section
@@ -85,13 +87,23 @@ final class ExistingDns {
     if (noKey && (section.optional("zones").isEmpty() || section.optional("key").isPresent())) {
       throw section.fault("a secondary with 'no_key' needs 'zones', and takes no 'key'");
     }
-    return new Secondary(server(section, keys), Secrets.zones(section), noKey);
+    Server server = server(section, keys);
+    var zones = Secrets.zones(section);
+    return section.key("address").checked(() -> new Secondary(server, zones, noKey));
   }
 
   private static Server server(Section section, List<TsigKey> keys) {
-    return Server.of(
-        section.key("address").address(),
+    return server(
+        section.key("address"),
         section.optional("key").map(value -> key(value, keys)).orElse(null));
+  }
+
+  private static Server server(Section.Value address, @Nullable TsigKey key) {
+    return address.parsed(
+        text ->
+            Server.of(
+                Stream.of(text.split(",", -1)).map(each -> Addresses.parse(each.strip())).toList(),
+                key));
   }
 
   private static TsigKey key(Section.Value value, List<TsigKey> keys) {

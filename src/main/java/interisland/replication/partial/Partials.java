@@ -282,6 +282,11 @@ public final class Partials implements StateModule<PartialCommand> {
     asking.expiry.use(answer);
   }
 
+  /** Tells a held name's origin that hosts here use it. */
+  public void reportUse(Name apex, Name name) {
+    asking.expiry.reportUse(new HeldName(apex, name));
+  }
+
   /** Lists an answer's names in whole replicas as held, so that they stay if those turn partial. */
   public void keep(Answer answer) {
     Zones zones = replica.zones().snapshot();

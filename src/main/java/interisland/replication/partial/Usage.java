@@ -1,33 +1,38 @@
 package interisland.replication.partial;
 
 import interisland.zone.lookup.Uses;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which held names this node's lookups have read lately: one bit for each name's hash. Any thread
- * may note a use, without locking; a bit lost in a race is set again by the next use. Names that
+ * may note a use, without locking; a bit lost in a race is set again by a later use. Names that
  * share a bit keep each other alive, but only until the next period mixes the hashes anew. Whole
  * zones have bits of their own, so that their many names keep no others alive.
  */
 public final class Usage implements Uses {
   private static final int INDEX_BITS = 22;
 
-  /** One period's marks. */
-  record Marks(long[] bits, long multiplier) {
+  /**
+   * One period's marks.
+   *
+   * @param recent those that were set since {@link Usage#clearRecent}. A lookup reads only these
+   */
+  record Marks(long[] bits, long[] recent, long multiplier) {
     private int index(long hash, boolean whole) {
       return (int) ((hash * multiplier) >>> (Long.SIZE - INDEX_BITS))
           | (whole ? 1 << INDEX_BITS : 0);
     }
 
     boolean has(long hash, boolean whole) {
-      int index = index(hash, whole);
-      return (bits[index >>> 6] & (1L << index)) != 0;
+      return isSet(bits, index(hash, whole));
     }
   }
 
   private volatile Marks marks = blank(1);
   private final AtomicBoolean news = new AtomicBoolean();
+  private final AtomicBoolean recentNews = new AtomicBoolean();
 
   @Override
   public void accept(long hash) {
@@ -41,12 +46,37 @@ public final class Usage implements Uses {
 
   private void note(long hash, boolean whole) {
     Marks current = marks;
+    int index = current.index(hash, whole);
     // Reading first keeps a popular name's cache line shared between cores.
-    if (!current.has(hash, whole)) {
-      int index = current.index(hash, whole);
-      current.bits[index >>> 6] |= 1L << index;
-      news.set(true);
+    if (!isSet(current.recent, index)) {
+      current.recent[index >>> 6] |= 1L << index;
+      if (!whole) {
+        recentNews.set(true);
+      }
+      if (!isSet(current.bits, index)) {
+        current.bits[index >>> 6] |= 1L << index;
+        news.set(true);
+      }
     }
+  }
+
+  private static boolean isSet(long[] bits, int index) {
+    return (bits[index >>> 6] & (1L << index)) != 0;
+  }
+
+  /** Whether a name of a partial zone was read since {@link #clearRecent}. */
+  public boolean isRecent(long hash) {
+    Marks current = marks;
+    return isSet(current.recent, current.index(hash, false));
+  }
+
+  /** Whether another name has become recent since the last call. */
+  public boolean takeRecentNews() {
+    return recentNews.getAndSet(false);
+  }
+
+  public void clearRecent() {
+    Arrays.fill(marks.recent, 0);
   }
 
   /** This period's marks, if they have gained one since they were last taken. */
@@ -62,6 +92,7 @@ public final class Usage implements Uses {
   }
 
   private static Marks blank(long multiplier) {
-    return new Marks(new long[(2 << INDEX_BITS) / Long.SIZE], multiplier);
+    int words = (2 << INDEX_BITS) / Long.SIZE;
+    return new Marks(new long[words], new long[words], multiplier);
   }
 }

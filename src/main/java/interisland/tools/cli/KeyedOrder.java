@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
 abstract class KeyedOrder extends Order {
   static final String ADDRESS =
       "Its IP address, and its port unless that is 53: 192.0.2.1 or [2001:db8::1]:5353.";
+  static final String ADDRESSES =
+      ADDRESS + " A second one, after a comma, is used when the first fails.";
 
   @Option(names = "--key", paramLabel = "NAME", description = "A TSIG key of the secrets file.")
   @Nullable String key;

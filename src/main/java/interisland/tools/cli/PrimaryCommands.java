@@ -34,7 +34,7 @@ final class PrimaryCommands {
     @Parameters(index = "0", paramLabel = "ZONE")
     private String zone = "";
 
-    @Parameters(index = "1", paramLabel = "ADDRESS", description = KeyedOrder.ADDRESS)
+    @Parameters(index = "1", paramLabel = "ADDRESS", description = KeyedOrder.ADDRESSES)
     private String address = "";
 
     @Option(

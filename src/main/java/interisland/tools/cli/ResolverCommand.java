@@ -48,7 +48,7 @@ final class ResolverCommand {
     @Parameters(index = "0", paramLabel = "ZONE", description = ZONE)
     private String zone = "";
 
-    @Parameters(index = "1", paramLabel = "ADDRESS", description = KeyedOrder.ADDRESS)
+    @Parameters(index = "1", paramLabel = "ADDRESS", description = KeyedOrder.ADDRESSES)
     private String address = "";
 
     @Option(

@@ -196,6 +196,133 @@ class OutsideTest {
     assertThat(status("slow.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
   }
 
+  /** Lets mission time pass in steps of a minute, in each of which an island reads these names. */
+  private void passMinutes(int minutes, Island island, String... used) {
+    for (int i = 0; i < minutes; i++) {
+      Stream.of(used).forEach(name -> island.partials.usage().accept(Name.of(name).hash()));
+      world.skippedMs += 55_000;
+      world.scheduler.runFor(5000);
+    }
+  }
+
+  private long looksAt(String name) {
+    return dialer.requests.stream()
+        .map(Message::getQuestion)
+        .filter(asked -> asked.getType() == Type.A && asked.getName().toString().equals(name))
+        .count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyANameInUseFollowsItsTtlAndAnIdleOneShowsItsAge(boolean usedAbroad) {
+    Outside abroad =
+        mars.replica.state.add(
+            new Outside(mars.replica.state, mars.ledger, mars.partials, () -> federation, _ -> {}));
+    new Fetchers(mars.replica.state, abroad, new DnsClient(dialer, Clock.systemUTC())).start();
+    Island user = usedAbroad ? mars : earth;
+    open(APEX, 100, 2 * DAY_MS);
+    fetch(user, "www.earth.", "other.earth.");
+    passMinutes(600, user, "www.earth.");
+    dialer.requests.clear();
+    while (looksAt("other.earth.") == 0) {
+      passMinutes(1, user, "www.earth.");
+    }
+    dialer.requests.clear();
+    publish("www.earth. 5 IN A 10.9.9.1", "other.earth. 5 IN A 10.9.9.2");
+    passMinutes(60, user, "www.earth.");
+    assertThat(looksAt("www.earth.")).isGreaterThan(50);
+    assertThat(looksAt("other.earth.")).isZero();
+    assertThat(user.lookUp("other.earth.").zones().getFirst().ageMs())
+        .isGreaterThanOrEqualTo(3_600_000);
+
+    passMinutes(4, user, "other.earth.");
+    assertThat(user.records("other.earth.")).containsExactly("other.earth. 60 IN A 10.9.9.2");
+  }
+
+  @Test
+  void idleNamesStayFreshAndABrokenOneAmongThemRaisesNoAlarm() {
+    open(APEX, 100, 2 * 3_600_000);
+    fetch(mars, "www.earth.");
+    fetch(mars, "other.earth.");
+    broken.add("www.earth.");
+    passMinutes(20, mars);
+    for (int i = 0; i < 900; i++) {
+      passMinutes(1, mars);
+      assertThat(earth.lookUp("other.earth.").stale()).isFalse();
+      assertThat(alarms()).isEmpty();
+    }
+  }
+
+  @Test
+  void anotherOrderIsNoChangeButALackingAddressIs() {
+    publish("www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN A 10.0.0.2");
+    fetch(mars, "www.earth.");
+    Rr soa = mars.zone("earth").soa();
+    publish("www.earth. 4 IN A 10.0.0.2", "www.earth. 4 IN A 10.0.0.1");
+    world.scheduler.runFor(200_000);
+    assertThat(mars.zone("earth").soa()).isEqualTo(soa);
+    publish("www.earth. 5 IN A 10.0.0.2");
+    world.scheduler.runFor(75_000);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.0.0.2");
+  }
+
+  @Test
+  void onlyTheTypeThatFailedIsAskedForAgain() {
+    open(APEX, 100, 20 * BOUND_MS);
+    broken.add("slow.earth.MX");
+    fetch(mars, "slow.earth.");
+    world.scheduler.runFor(600_000);
+    assertThat(dialer.count(Type.MX)).isBetween(10L, 20L);
+    assertThat(dialer.count(Type.A) + dialer.count(Type.AAAA)).isEqualTo(2);
+    broken.clear();
+    world.scheduler.runFor(75_000);
+    assertThat(status("slow.earth.", Type.MX)).isEqualTo(Status.NODATA);
+    assertThat(earth.lookUp("slow.earth.").zones().getFirst().ageMs()).isGreaterThan(600_000);
+  }
+
+  @Test
+  void aResolverNeverHasMoreQueriesUnderWayThanDnsmasqTakes() {
+    var way =
+        new WayOut(APEX, outside.way(APEX).resolver(), BOUND_MS, 60, 100, WayOut.DEFAULT_TYPES);
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
+    dialer.hangs = request -> request.getQuestion().getType() != Type.A;
+    IntStream.range(0, 50).forEach(i -> want("n" + i + ".earth.", 0));
+    world.scheduler.runFor(15_000);
+    assertThat(dialer.requests.size() - dialer.count(Type.A)).isBetween(50L, 150L);
+  }
+
+  @Test
+  void aMovedAliasIsShownOnlyWithItsNewTargets() {
+    publish("www.earth. 5 IN CNAME old.earth.", "old.earth. 5 IN A 10.0.0.1");
+    fetch(mars, "www.earth.");
+    publish(
+        "www.earth. 5 IN CNAME Edge.earth.",
+        "edge.earth. 5 IN CNAME new.earth.",
+        "old.earth. 5 IN A 10.0.0.1",
+        "new.earth. 5 IN A 10.0.0.2");
+    broken.add("new.earth.");
+    for (String address : List.of("10.0.0.1", "10.0.0.2")) {
+      assertThat(world.scheduler.runUntil(() -> status("www.earth.", Type.A) != Status.OK, 200_000))
+          .isFalse();
+      assertThat(mars.records("www.earth.")).last().asString().endsWith(address);
+      broken.clear();
+    }
+  }
+
+  @Test
+  void aSecondAddressTakesOverAndTheSilentOneIsSpared() {
+    Server both = new Server("192.0.2.53", 53, null, new Server("192.0.2.54", 53, null));
+    var way = new WayOut(APEX, both, BOUND_MS, 60, 100, WayOut.DEFAULT_TYPES);
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
+    dialer.deadHost = "192.0.2.53";
+    fetch(mars, "www.earth.");
+    assertThat(dialer.sentToDeadHost).isBetween(1, 2);
+    dialer.deadHost = "192.0.2.54";
+    fetch(mars, "other.earth.");
+    assertThat(List.of("www.earth.", "other.earth."))
+        .allMatch(name -> status(name, Type.A) == Status.OK);
+  }
+
   @Test
   void aResolverThatRejectsEdnsAndDeniesNamesForMissingTypesIsUnderstood() {
     dialer.script =

@@ -2,6 +2,7 @@ package interisland.external.xfr;
 
 import static interisland.external.xfr.Rig.EARTH;
 import static interisland.external.xfr.Rig.records;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
@@ -191,5 +192,20 @@ class ChangedSourceTest {
     rig.scheduler.runFor(3 * Rig.REFRESH_MS);
     assertThat(rig.alarms()).isEmpty();
     assertThat(rig.ageMs()).isLessThan(2 * Rig.REFRESH_MS);
+  }
+
+  @Test
+  void aZoneIsFollowedWhileEitherAddressOfItsPrimaryReplies() {
+    Server both = new Server("192.0.2.2", 53, null, Rig.PRIMARY);
+    rig.order(new UpstreamCommand.Follow(new Source(EARTH, both, Rig.BOUND_MS, false, null)));
+    int serial = 10;
+    for (String dead : List.of(both.host(), Rig.PRIMARY.host())) {
+      rig.dialer.deadHost = dead;
+      rig.serve("earth.", ++serial, OLD);
+      rig.notifyOf("earth.");
+      rig.scheduler.runFor(5000);
+      assertThat(requireNonNull(rig.held().get(EARTH)).soa()).isEqualTo(Rig.soa(EARTH, serial));
+      assertThat(rig.alarms()).isEmpty();
+    }
   }
 }

@@ -22,6 +22,11 @@ public final class ScriptedDialer implements Dialer {
 
   public boolean dropsUdp;
 
+  /** A host that replies to nothing, and how many requests it was sent. */
+  public String deadHost = "";
+
+  public int sentToDeadHost;
+
   private final List<CompletableFuture<?>> hanging = new ArrayList<>();
 
   /** Ends up to so many of them, oldest first. */
@@ -64,6 +69,10 @@ public final class ScriptedDialer implements Dialer {
 
   @Override
   public CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader) {
+    if (server.host().equals(deadHost)) {
+      sentToDeadHost++;
+      return CompletableFuture.failedFuture(new SocketTimeoutException("no reply"));
+    }
     try {
       requests.add(new Message(request));
       if (hangs.test(requests.getLast())) {

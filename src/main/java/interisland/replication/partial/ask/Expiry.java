@@ -19,6 +19,9 @@ import org.xbill.DNS.Type;
  * time takes the request back. The state loop owns it.
  */
 public record Expiry(StateContext replica, Holdings holdings, Function<String, Origin> origins) {
+  /** Reports of use are dropped while this many requests wait for the link. */
+  private static final int MAX_QUEUE_FOR_REPORTS = 20_000;
+
   /** No use takes back an operator's order. */
   public void letGo(Holding holding, boolean ordered) {
     HeldName held = holding.held();
@@ -54,6 +57,21 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
       holdings.setStage(holding, Stage.TOLD);
     }
     return holding == null || holding.stage() != Stage.RECALLED || !isFetched(origin, held);
+  }
+
+  /** Tells the origin that a name is in use, unless the island is letting go of it. */
+  public void reportUse(HeldName held) {
+    Holding holding = holdings.get(held);
+    if (holding == null
+        || holding.origin().equals(replica.island())
+        || holding.stage().isLeaving()
+        || holding.stage() == Stage.ORDERED) {
+      return;
+    }
+    Origin origin = origins.apply(holding.origin());
+    if (isFetched(origin, held) && origin.unsent.size() < MAX_QUEUE_FOR_REPORTS) {
+      origin.follow(held.name());
+    }
   }
 
   public void use(HeldName held) {

@@ -31,6 +31,12 @@ public interface NameResolver {
   /** Called in a command to move the serials of all its zones this far on. */
   default void leap(int leap) {}
 
+  /**
+   * Called in a command when an island asks for a name, or says that it uses it. It changes no
+   * state.
+   */
+  default void used(Name name) {}
+
   /** Called in a command for a held name that no island has used for a long time. */
   default void unused(Name apex, Name name) {}
 }

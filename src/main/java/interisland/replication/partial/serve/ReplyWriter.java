@@ -189,8 +189,14 @@ public final class ReplyWriter {
           resend(request.name(), request.comparison());
         }
       }
-      case ASK -> subscribe(request.name(), true, request.turn(), 0);
-      case FOLLOW -> subscribe(request.name(), false, null, 0);
+      case ASK -> {
+        resolver.used(request.name());
+        subscribe(request.name(), true, request.turn(), 0);
+      }
+      case FOLLOW -> {
+        resolver.used(request.name());
+        subscribe(request.name(), false, null, 0);
+      }
     }
   }
 

@@ -28,7 +28,8 @@ public record NameRequest(
     FORGET,
     /**
      * Subscribe to the name. An origin tells itself so when a name moves to another zone, and an
-     * asker sends it for a name that it uses after a {@link #FORGET}.
+     * asker sends it for a name that it uses after a {@link #FORGET}, and now and then for an
+     * outside name in use.
      */
     FOLLOW,
     /** The name is an apex. Send every subscribed name of its zone afresh. */
