@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
 import interisland.dns.Name;
 import interisland.federation.plan.Routes;
@@ -91,7 +92,7 @@ final class SignatureExpiry {
 
   private static Alarm alarm(Signed zone, String trouble) {
     return new Alarm(
-        "signatures-expire",
+        AlarmKind.SIGNATURES_EXPIRE,
         zone.apex().toString(),
         "a signature of %s, valid until %s, %s"
             .formatted(zone.expiry().owner(), text(zone.expiry().atMs()), trouble));
