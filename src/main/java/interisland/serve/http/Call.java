@@ -1,49 +1,27 @@
 package interisland.serve.http;
 
-import static interisland.base.health.Refusal.invalid;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
 import interisland.dns.access.Grant;
 import interisland.serve.Standing;
-import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.FilterInputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.net.URLDecoder;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.eclipse.jetty.http.HttpVersion;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /** One HTTP request and its reply. The handler's thread owns it. */
 public final class Call implements AutoCloseable {
@@ -68,48 +46,40 @@ public final class Call implements AutoCloseable {
   private static final int REFUSED_BYTES = 6 << 10;
 
   private static final int USUAL_ITEMS = 32;
-  private static final int SMALL_REPLY_BYTES = 4 << 10;
-
-  /** A body is held as bytes and as objects. */
-  private static final int HELD_A_REPLY_BYTE = 4;
-
-  private static final int HELD_A_JSON_BYTE = 16;
-  private static final int CHUNK_BYTES = 16 << 10;
-  private static final String BEARER = "Bearer ";
 
   private final Request request;
-  private final Response response;
-  private final Access access;
   private final Traffic traffic;
-  private final Optional<Grant> grant;
+  private final Caller caller;
+  private final RequestBody body;
+  private final Reply reply;
   private final Budget.Share share;
   private final Presence presence;
-  private @Nullable InputStream body;
-  private @Nullable OutputStream stream;
-  private @Nullable Map<String, String> query;
-  private boolean challenged;
-  private boolean replied;
-
-  /** When the call was found to have lost its grant. */
-  private OptionalLong revokedAt = OptionalLong.empty();
+  private @Nullable QueryParameters parameters;
 
   Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
     this.traffic = traffic;
     this.request = request;
-    this.response = response;
-    this.access = access;
     presence = new Presence(request);
-    grant = mayShowToken() ? token().flatMap(access::token) : Optional.empty();
+    caller = new Caller(request, access);
     share = budget.share(client(), hasToken() ? Standing.KEYED : Standing.of(client(), access));
+    body = new RequestBody(request, caller, share);
+    reply =
+        new Reply(
+            request,
+            response,
+            caller,
+            share,
+            status ->
+                traffic.add(path(), status, System.nanoTime() - request.getHeadersNanoTime()));
   }
 
   boolean hasToken() {
-    return grant.isPresent();
+    return caller.hasToken();
   }
 
   /** No load may fail the machine's own health check, which decides where its address goes. */
   boolean isOwnHealthCheck() {
-    return isLocal() && path().equals("/healthz");
+    return caller.isLocal() && path().equals("/healthz");
   }
 
   /** Charges what the call holds from its start, or refuses it. */
@@ -156,32 +126,11 @@ public final class Call implements AutoCloseable {
   }
 
   public InetAddress client() {
-    return address(request.getConnectionMetaData().getRemoteSocketAddress());
+    return caller.address();
   }
 
-  private static InetAddress address(SocketAddress socket) {
-    return ((InetSocketAddress) socket).getAddress();
-  }
-
-  /** Whether the caller has a token, or is on this machine. */
   boolean isOperator() {
-    return grant.isPresent() || isLocal();
-  }
-
-  private boolean isLocal() {
-    return client().isLoopbackAddress()
-        || client().equals(address(request.getConnectionMetaData().getLocalSocketAddress()));
-  }
-
-  /** The connection decides, and not the scheme that a request claims. */
-  private boolean mayShowToken() {
-    return isLocal() || request.getConnectionMetaData().getConnection().getEndPoint().isSecure();
-  }
-
-  private Optional<String> token() {
-    return Optional.ofNullable(header("Authorization"))
-        .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-        .map(header -> header.substring(BEARER.length()).strip());
+    return caller.isOperator();
   }
 
   public @Nullable String header(String name) {
@@ -190,99 +139,44 @@ public final class Call implements AutoCloseable {
 
   /** A parameter of the query. An empty one counts as absent. */
   public Optional<String> parameter(String name) {
-    return Optional.ofNullable(query().get(name)).filter(value -> !value.isEmpty());
-  }
-
-  private Map<String, String> query() {
-    if (query == null) {
-      query = parse(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
-    }
-    return query;
-  }
-
-  void allowOnly(List<String> known) {
-    for (String name : query().keySet()) {
-      if (!name.isEmpty() && !known.contains(name)) {
-        throw invalid(
-            "unknown parameter '"
-                + name
-                + "'; this call takes "
-                + (known.isEmpty() ? "none" : String.join(", ", known)));
-      }
-    }
+    return parameters().optional(name);
   }
 
   public String required(String name) {
-    return parameter(name).orElseThrow(() -> invalid("the parameter '" + name + "' is missing"));
+    return parameters().required(name);
   }
 
   /** A parameter that is a whole number from 0 up, and 0 if absent. */
   public long count(String name) {
-    String text = parameter(name).orElse("0");
-    if (!text.matches("[0-9]{1,18}")) {
-      throw invalid("'" + name + "' must be a whole number from 0 up, not '" + text + "'");
-    }
-    return Long.parseLong(text);
+    return parameters().count(name);
   }
 
-  /** False if absent. A flag without a value is refused, as either reading could be wrong. */
+  /** False if absent. */
   public boolean flag(String name) {
-    String text = query().getOrDefault(name, "false");
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "1" -> true;
-      case "false", "0" -> false;
-      default -> throw invalid("'" + name + "' must be true or false, not '" + text + "'");
-    };
+    return parameters().flag(name);
+  }
+
+  QueryParameters parameters() {
+    if (parameters == null) {
+      parameters =
+          new QueryParameters(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
+    }
+    return parameters;
   }
 
   /** Refuses a client outside the networks that may look up. */
   public void requireNetwork() {
-    if (!access.mayLookUp(client())) {
-      throw new Refusal(
-          Refusal.Reason.FORBIDDEN,
-          client().getHostAddress() + " is in no network that may look up");
-    }
+    caller.requireNetwork();
   }
 
   /** As {@link #requireNetwork}, but any valid token will do from elsewhere. */
   public void requireNetworkOrToken() {
-    if (header("Authorization") == null || access.mayLookUp(client())) {
-      requireNetwork();
-    } else {
-      grant();
-    }
+    caller.requireNetworkOrToken();
   }
 
   /** What the caller's token allows. Refuses a call without one. */
   public Grant grant() {
-    if (!mayShowToken()) {
-      throw new Refusal(
-          Refusal.Reason.FORBIDDEN,
-          "a token is taken only over TLS or from this machine; set http_tls in the node's config");
-    }
-    requireUnrevoked();
-    challenged = grant.isEmpty();
-    return grant.orElseThrow(
-        () ->
-            new Refusal(
-                Refusal.Reason.FORBIDDEN,
-                token().isPresent()
-                    ? "the token is not known here"
-                    : "this call needs the header 'Authorization: Bearer TOKEN'"));
-  }
-
-  /** A handler checks rights once, so a call ends as soon as its token has lost any of them. */
-  private void requireUnrevoked() {
-    if (revokedAt.isEmpty()
-        && grant.isPresent()
-        && token().flatMap(access::token).filter(now -> now.includes(grant.get())).isEmpty()) {
-      revokedAt = OptionalLong.of(System.nanoTime());
-    }
-    if (revokedAt.isPresent()) {
-      // Not a 401, whose body some clients drop. It says how much was saved.
-      throw new Refusal(
-          Refusal.Reason.FORBIDDEN, "the token was revoked, or lost a right, during this call");
-    }
+    return caller.grant();
   }
 
   /**
@@ -290,71 +184,12 @@ public final class Call implements AutoCloseable {
    * grant's loss. Its reader must {@link #hold} what it keeps.
    */
   public InputStream body() {
-    return new FilterInputStream(rawBody()) {
-      @Override
-      public int read() throws IOException {
-        return ifUnrevoked(in.read());
-      }
-
-      @Override
-      public int read(byte[] bytes, int offset, int length) throws IOException {
-        return ifUnrevoked(in.read(bytes, offset, length));
-      }
-
-      private int ifUnrevoked(int read) {
-        requireUnrevoked();
-        return read;
-      }
-
-      @Override
-      public void close() {
-        // The rest is read after the reply.
-      }
-    };
-  }
-
-  private InputStream rawBody() {
-    if (body == null) {
-      body = Content.Source.asInputStream(request);
-    }
-    return body;
+    return body.stream();
   }
 
   /** The whole body. */
   public byte[] bytes(int limit) throws IOException {
-    List<byte[]> chunks = new ArrayList<>();
-    int length = 0;
-    for (byte[] chunk = chunk(body()); chunk.length > 0; chunk = chunk(body())) {
-      length += chunk.length;
-      if (length > limit) {
-        throw new Refusal(
-            Refusal.Reason.TOO_LARGE, "the body is over its limit of " + limit + " bytes");
-      }
-      hold(2L * chunk.length);
-      chunks.add(chunk);
-    }
-    ByteBuffer whole = ByteBuffer.allocate(length);
-    chunks.forEach(whole::put);
-    return whole.array();
-  }
-
-  /** Empty at the end of the body, which without a token must come soon. */
-  private byte[] chunk(InputStream in) throws IOException {
-    byte[] chunk = new byte[CHUNK_BYTES];
-    int length = 0;
-    while (length < chunk.length) {
-      int read = in.read(chunk, length, chunk.length - length);
-      if (read < 0) {
-        return Arrays.copyOf(chunk, length);
-      }
-      if ((grant.isEmpty() || revokedAt.isPresent())
-          && System.nanoTime() - revokedAt.orElse(request.getHeadersNanoTime())
-              > SILENCE.toNanos()) {
-        throw new IOException("the body came too slowly");
-      }
-      length += read;
-    }
-    return chunk;
+    return body.bytes(limit);
   }
 
   /** The body as one JSON value. */
@@ -364,17 +199,7 @@ public final class Call implements AutoCloseable {
 
   /** The same, with another limit in bytes. */
   public <T> T read(Class<T> type, int limit) throws IOException {
-    try {
-      byte[] json = bytes(limit);
-      hold((long) HELD_A_JSON_BYTE * json.length);
-      T value = Json.MAPPER.readValue(json, type);
-      if (value == null) {
-        throw invalid("the body is null");
-      }
-      return value;
-    } catch (JacksonException e) {
-      throw invalid("the body is not valid: " + e.getOriginalMessage());
-    }
+    return body.read(type, limit);
   }
 
   /** Waits for the island, and throws its refusal if it gives one. */
@@ -429,127 +254,37 @@ public final class Call implements AutoCloseable {
   }
 
   public void setHeader(String name, String value) {
-    response.getHeaders().put(name, value);
+    reply.setHeader(name, value);
   }
 
   public void json(int status, Object value) throws IOException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    Json.MAPPER.writeValue(body, value);
-    body.write('\n');
-    reply(status, "application/json", body.toByteArray());
+    reply.json(status, value);
   }
 
   /** Replies with a refusal's status and cause, and these further fields. */
   public void refuse(Refusal refusal, Map<String, ?> details) throws IOException {
-    Map<String, Object> body = new LinkedHashMap<>();
-    body.put("error", refusal.getMessage());
-    body.putAll(refusal.figures());
-    body.putAll(details);
-    if (challenged) {
-      setHeader("WWW-Authenticate", "Bearer");
-    }
-    json(
-        switch (refusal.reason()) {
-          case INVALID -> 400;
-          case FORBIDDEN -> challenged ? 401 : 403;
-          case NOT_FOUND -> 404;
-          case CONFLICT -> 409;
-          case TOO_LARGE -> 413;
-          case TOO_MANY -> 429;
-          case UNAVAILABLE -> 503;
-          case DISK_FULL -> 507;
-        },
-        body);
+    reply.refuse(refusal, details);
   }
 
-  /**
-   * Refuses a call that was not admitted. No thread waits while the client takes that, or sends.
-   */
+  /** Refuses a call that was not admitted. */
   void turnAway(Refusal refusal, Callback done) {
-    begin(429, "application/json");
-    String body = Json.MAPPER.writeValueAsString(Map.of("error", refusal.getMessage())) + "\n";
-    Runnable discardBody = () -> Content.Source.consumeAll(request, done);
-    Content.Sink.write(
-        response, true, body, announcesBody() ? Callback.from(discardBody, done::failed) : done);
+    reply.turnAway(refusal, body.isAnnounced(), done);
   }
 
-  /** A large reply may be refused for want of memory, unless it reports an order carried out. */
-  public void reply(int status, String contentType, byte[] body) throws IOException {
-    if (body.length > SMALL_REPLY_BYTES
-        && status < 400
-        && (grant.isEmpty() || method().equals("GET"))) {
-      hold((long) HELD_A_REPLY_BYTE * body.length);
-    }
-    begin(status, contentType);
-    response.getHeaders().put("Content-Length", body.length);
-    // The JDK copies each write to a direct buffer, which it then keeps.
-    int at = 0;
-    do {
-      int length = Math.min(4 * CHUNK_BYTES, body.length - at);
-      Content.Sink.write(response, at + length == body.length, ByteBuffer.wrap(body, at, length));
-      at += length;
-    } while (at < body.length);
+  /** See {@link Reply#send}. */
+  public void reply(int status, String contentType, byte[] bytes) throws IOException {
+    reply.send(status, contentType, bytes);
   }
 
-  /**
-   * Begins a reply of 200 and any length. A client that stops reading, or loses its grant, is cut
-   * off. Only a last chunk or frame tells it that the reply is whole, and HTTP/1.0 has neither.
-   */
+  /** See {@link Reply#stream}. */
   public OutputStream stream(String contentType) {
-    HttpVersion version = request.getConnectionMetaData().getHttpVersion();
-    if (version == HttpVersion.HTTP_1_1) {
-      // Jetty would leave the chunks out if the client asks it to close the connection.
-      setHeader("Transfer-Encoding", "chunked");
-    } else if (version != HttpVersion.HTTP_2) {
-      throw invalid("use HTTP/1.1 or HTTP/2: in HTTP/1.0 a reply that is cut off looks whole");
-    }
-    begin(200, contentType);
-    OutputStream guarded =
-        new FilterOutputStream(Content.Sink.asOutputStream(response)) {
-          @Override
-          public void write(byte[] bytes, int offset, int length) throws IOException {
-            requireUnrevoked();
-            out.write(bytes, offset, length);
-          }
-
-          @Override
-          public void close() throws IOException {
-            // Closing would tell the client that it has the whole reply.
-            requireUnrevoked();
-            out.close();
-          }
-        };
-    stream = new BufferedOutputStream(guarded, 4 * CHUNK_BYTES);
-    return stream;
-  }
-
-  private void begin(int status, String contentType) {
-    replied = true;
-    traffic.add(path(), status, System.nanoTime() - request.getHeadersNanoTime());
-    response.setStatus(status);
-    setHeader("Content-Type", contentType);
-    setHeader("X-Content-Type-Options", "nosniff");
-    // A cached answer could show an older serial than a later one did.
-    if (!response.getHeaders().contains("Cache-Control")) {
-      setHeader("Cache-Control", "no-store");
-    }
+    return reply.stream(contentType);
   }
 
   /** Closing on unread input resets the connection, and the client may never see the reply. */
   void finish() throws IOException {
-    if (stream != null) {
-      stream.close();
-    }
-    if (announcesBody()) {
-      while (chunk(rawBody()).length > 0) {}
-    }
-  }
-
-  private boolean announcesBody() {
-    // HTTP/2 has no header for a body of unknown length.
-    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_2
-        ? request.getLength() != 0
-        : request.getLength() > 0 || header("Transfer-Encoding") != null;
+    reply.finish();
+    body.discardRest();
   }
 
   @Override
@@ -562,27 +297,6 @@ public final class Call implements AutoCloseable {
   }
 
   boolean replied() {
-    return replied;
-  }
-
-  private static Map<String, String> parse(String query) {
-    Map<String, String> parameters = new HashMap<>();
-    for (String pair : query.split("&", -1)) {
-      String[] parts = pair.split("=", 2);
-      String name = decode(parts[0]);
-      String value = parts.length == 1 ? "" : decode(parts[1]);
-      if (parameters.put(name, value) != null && !name.isEmpty()) {
-        throw invalid("the parameter '" + name + "' is given twice");
-      }
-    }
-    return parameters;
-  }
-
-  private static String decode(String text) {
-    try {
-      return URLDecoder.decode(text, UTF_8);
-    } catch (IllegalArgumentException e) {
-      throw invalid("a '%' in the query must be followed by two hex digits: " + text);
-    }
+    return reply.hasBegun();
   }
 }

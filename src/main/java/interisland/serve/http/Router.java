@@ -68,7 +68,7 @@ public final class Router {
       call.json(405, Map.of("error", path + " takes " + allowed));
     } else {
       if (path.startsWith(ORDERS)) {
-        call.allowOnly(route.parameters());
+        call.parameters().allowOnly(route.parameters());
       }
       route.handler().handle(call);
     }

@@ -1,0 +1,132 @@
+package interisland.serve.http;
+
+import static interisland.base.health.Refusal.invalid;
+
+import interisland.base.codec.Json;
+import interisland.base.health.Refusal;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Reads a call's body, and charges the call for what it keeps. The handler's thread owns it. */
+final class RequestBody {
+  /** JSON is held as bytes and as objects. */
+  private static final int HELD_A_JSON_BYTE = 16;
+
+  private static final int CHUNK_BYTES = 16 << 10;
+
+  private final Request request;
+  private final Caller caller;
+  private final Budget.Share share;
+  private @Nullable InputStream body;
+
+  RequestBody(Request request, Caller caller, Budget.Share share) {
+    this.request = request;
+    this.caller = caller;
+    this.share = share;
+  }
+
+  /** See {@link Call#body}. */
+  InputStream stream() {
+    return new FilterInputStream(rawBody()) {
+      @Override
+      public int read() throws IOException {
+        return ifUnrevoked(in.read());
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return ifUnrevoked(in.read(bytes, offset, length));
+      }
+
+      private int ifUnrevoked(int read) {
+        caller.requireUnrevoked();
+        return read;
+      }
+
+      @Override
+      public void close() {
+        // The rest is read after the reply.
+      }
+    };
+  }
+
+  private InputStream rawBody() {
+    if (body == null) {
+      body = Content.Source.asInputStream(request);
+    }
+    return body;
+  }
+
+  /** The whole body. */
+  byte[] bytes(int limit) throws IOException {
+    List<byte[]> chunks = new ArrayList<>();
+    int length = 0;
+    for (byte[] chunk = chunk(stream()); chunk.length > 0; chunk = chunk(stream())) {
+      length += chunk.length;
+      if (length > limit) {
+        throw new Refusal(
+            Refusal.Reason.TOO_LARGE, "the body is over its limit of " + limit + " bytes");
+      }
+      share.add(2L * chunk.length);
+      chunks.add(chunk);
+    }
+    ByteBuffer whole = ByteBuffer.allocate(length);
+    chunks.forEach(whole::put);
+    return whole.array();
+  }
+
+  /** Empty at the end of the body, which without a token must come soon. */
+  private byte[] chunk(InputStream in) throws IOException {
+    byte[] chunk = new byte[CHUNK_BYTES];
+    int length = 0;
+    while (length < chunk.length) {
+      int read = in.read(chunk, length, chunk.length - length);
+      if (read < 0) {
+        return Arrays.copyOf(chunk, length);
+      }
+      if (caller.nanosWithoutGrant() > Call.SILENCE.toNanos()) {
+        throw new IOException("the body came too slowly");
+      }
+      length += read;
+    }
+    return chunk;
+  }
+
+  /** The body as one JSON value. */
+  <T> T read(Class<T> type, int limit) throws IOException {
+    try {
+      byte[] json = bytes(limit);
+      share.add((long) HELD_A_JSON_BYTE * json.length);
+      T value = Json.MAPPER.readValue(json, type);
+      if (value == null) {
+        throw invalid("the body is null");
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw invalid("the body is not valid: " + e.getOriginalMessage());
+    }
+  }
+
+  void discardRest() throws IOException {
+    if (isAnnounced()) {
+      while (chunk(rawBody()).length > 0) {}
+    }
+  }
+
+  boolean isAnnounced() {
+    // HTTP/2 has no header for a body of unknown length.
+    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_2
+        ? request.getLength() != 0
+        : request.getLength() > 0 || request.getHeaders().contains("Transfer-Encoding");
+  }
+}
