@@ -35,6 +35,43 @@ paths:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
         "202": {description: "Still pending.", content: {application/json: {schema: {$ref: "#/components/schemas/Pending"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    get:
+      summary: Say why a name does or does not resolve. It issues no ticket
+      x-access: networks
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}, description: "A by default."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  status: {type: string, description: "That of a lookup, or miss."}
+                  reason: {type: string}
+                  remedy: {type: [string, "null"]}
+                  steps:
+                    type: array
+                    description: The name, and each name that an alias leads to.
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        suffix: {type: [string, "null"]}
+                        island: {type: [string, "null"]}
+                        zone: {type: [string, "null"]}
+                        held: {type: string}
+                  zones:
+                    type: array
+                    items: {type: object, properties: {zone: {type: string}, serial: {type: integer}, stale: {type: boolean}, age_s: {type: integer}}}
+                  alarms:
+                    type: array
+                    description: Those about these suffixes, islands and zones.
+                    items: {type: object, properties: {kind: {type: string}, subject: {type: string}, cause: {type: string}, node: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/inbox:
     get:
       summary: List the requester's answered tickets
@@ -802,6 +839,56 @@ paths:
                         zone: {type: string}
                         verdict: {type: string}
                         used: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/names/pending:
+    get:
+      summary: List the names that the island awaits
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: under, in: query, schema: {type: string}, description: "The names at and below this one; all by default."}
+        - {name: limit, in: query, schema: {type: integer}, description: "1,000 by default, and at most 10,000."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  more: {type: boolean}
+                  withheld_zones: {type: array, items: {type: string}, description: "Every name in these waits too."}
+                  names:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, origin: {type: string}, state: {type: string}, expected: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/orders:
+    get:
+      summary: List the latest orders, oldest first
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer}, description: "100 by default."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  orders:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        number: {type: integer}
+                        time: {type: string}
+                        token: {type: string, description: "The token's name."}
+                        from: {type: string}
+                        node: {type: string}
+                        order: {type: string}
+                        outcome: {type: string, description: "Begins with done, refused or unknown."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/names/drop:
     post:

@@ -1,11 +1,13 @@
 package interisland.node;
 
 import interisland.dns.access.Access;
+import interisland.node.admin.DiagnosisRoutes;
 import interisland.node.admin.DirectoryRoutes;
 import interisland.node.admin.FeedRoutes;
 import interisland.node.admin.HealthWatch;
 import interisland.node.admin.NameRoutes;
 import interisland.node.admin.OutsideRoutes;
+import interisland.node.admin.RecordedOrders;
 import interisland.node.admin.ResumeRoutes;
 import interisland.node.admin.UpstreamRoutes;
 import interisland.node.admin.ZoneRoutes;
@@ -50,6 +52,15 @@ final class Api {
   }
 
   static List<RouteGroup> groups(Gateway gateway, Access access, HealthWatch health) {
+    return List.of(
+        new RecordedOrders(
+            gateway.island(),
+            gateway.fence(),
+            gateway.identity().self().name(),
+            routes(gateway, access, health)));
+  }
+
+  private static List<RouteGroup> routes(Gateway gateway, Access access, HealthWatch health) {
     Island island = gateway.island();
     return List.of(
         new LookupRoutes(
@@ -65,6 +76,7 @@ final class Api {
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access),
         new NameRoutes(island, gateway.fence()),
+        new DiagnosisRoutes(island, gateway.fence(), health),
         new OutsideRoutes(island, gateway.fence()),
         new DnsQueryRoutes(gateway.answerer()),
         new ContactRoutes(island.state(), island.directory()),

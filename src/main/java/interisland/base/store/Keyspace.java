@@ -21,7 +21,8 @@ public enum Keyspace {
   SUFFIXES(14),
   SERIALS(18),
   CLOCK(20),
-  AUDIT(21);
+  AUDIT(21),
+  ORDERS(23);
 
   /** A key begins with its keyspace's code and its table's number. */
   public static final int TABLE_BYTES = 2;

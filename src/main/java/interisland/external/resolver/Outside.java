@@ -118,6 +118,21 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return standings;
   }
 
+  /** Up to so many names that a resolver is still to bring, and whether each has failed so far. */
+  public Map<Name, Boolean> awaited(Name under, long limit) {
+    Map<Name, Boolean> found = new TreeMap<>();
+    for (OutsideZone zone : zones.values()) {
+      Zone held = zone.zone();
+      zone.names().stream()
+          .filter(name -> held.verdict(name) == null)
+          .limit(Math.max(0, zone.size() - held.size()))
+          .filter(name -> name.isWithin(under) && isComing(zone.apex, name))
+          .limit(limit - found.size())
+          .forEach(name -> found.put(name, !isSound(name)));
+    }
+    return found;
+  }
+
   /** Moves each serial past any that the island may have shown and forgotten. */
   @Override
   public void leap(int leap) {

@@ -34,7 +34,8 @@ public record Island(
     Tickets tickets,
     Upstream upstream,
     Outside outside,
-    OwnZones ownZones) {
+    OwnZones ownZones,
+    OrderHistory orders) {
 
   /** Subjects are added in the order in which they must reload and finish a log entry. */
   static Island assemble(IslandState state, Curves curves) {
@@ -68,8 +69,9 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     state.add(new ZoneAudit(state, feeds::released));
     state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
+    OrderHistory orders = state.add(new OrderHistory(state));
     return new Island(
         state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,
-        upstream, outside, ownZones);
+        upstream, outside, ownZones, orders);
   }
 }

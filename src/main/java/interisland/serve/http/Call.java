@@ -55,6 +55,7 @@ public final class Call implements AutoCloseable {
   private final Budget.Share share;
   private final Presence presence;
   private @Nullable QueryParameters parameters;
+  private Optional<Refusal> refused = Optional.empty();
 
   Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
     this.traffic = traffic;
@@ -263,7 +264,13 @@ public final class Call implements AutoCloseable {
 
   /** Replies with a refusal's status and cause, and these further fields. */
   public void refuse(Refusal refusal, Map<String, ?> details) throws IOException {
+    refused = Optional.of(refusal);
     reply.refuse(refusal, details);
+  }
+
+  /** The refusal that was its reply, if one was. */
+  public Optional<Refusal> refusal() {
+    return refused;
   }
 
   /** Refuses a call that was not admitted. */

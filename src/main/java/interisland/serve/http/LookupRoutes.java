@@ -213,7 +213,8 @@ public final class LookupRoutes implements RouteGroup {
     return new Requester(call.client(), secret);
   }
 
-  private static int type(String text) {
+  /** Parses a type that can be looked up. */
+  public static int type(String text) {
     int type = RecordText.type(text);
     if (type != Type.ANY && !Type.isRR(type)) {
       throw Refusal.invalid(

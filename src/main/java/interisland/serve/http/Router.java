@@ -23,7 +23,7 @@ public final class Router {
   public record Route(String method, String path, List<String> parameters, Handler handler) {}
 
   /** Under this path an unknown parameter is refused: a misspelt one would change the order. */
-  static final String ORDERS = "/v1/admin/";
+  public static final String ORDERS = "/v1/admin/";
 
   private final Map<String, Map<String, Route>> paths = new HashMap<>();
 

@@ -26,6 +26,7 @@ final class Commands {
           LookupCommand.class,
           SendUpdatesCommand.class,
           StatusCommand.class,
+          OrdersCommand.class,
           ZoneCommands.class,
           ZoneCommands.History.class,
           PlanCommand.class,

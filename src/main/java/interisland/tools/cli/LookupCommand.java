@@ -40,16 +40,33 @@ final class LookupCommand implements Callable<Integer> {
   @Option(names = "--confirm", description = "Ask the origin about a name that a replica lacks.")
   private boolean confirms;
 
+  @Option(
+      names = "--explain",
+      description = "Say why the name does or does not resolve, and fetch nothing.")
+  private boolean explains;
+
   @Mixin private final Target target = new Target();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ApiClient island = target.anonymous();
+    if (explains) {
+      JsonNode explanation = island.get(explanationPath()).body();
+      output.result(explanation, () -> Wording.explanation(explanation));
+      return 0;
+    }
     JsonNode first = island.get(firstPath()).body();
     JsonNode answer = waits && isPending(first) ? await(island, first) : first;
     output.result(answer, () -> Wording.answer(answer));
     return isPending(answer) ? Main.PENDING : 0;
+  }
+
+  private String explanationPath() {
+    if (name == null || ticket != null || waits || confirms) {
+      throw Refusal.invalid("--explain takes a name, and none of --ticket, --wait and --confirm");
+    }
+    return Order.path("/v1/explain", "name", name, "type", type);
   }
 
   private String firstPath() {

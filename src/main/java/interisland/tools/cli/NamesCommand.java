@@ -1,8 +1,10 @@
 package interisland.tools.cli;
 
 import interisland.base.codec.Json;
+import interisland.base.health.Refusal;
 import java.io.IOException;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,11 +33,23 @@ final class NamesCommand {
     @Option(names = "--absent", description = ABSENT)
     private boolean absent;
 
+    @Option(
+        names = "--pending",
+        description = "List the names that are awaited instead, up to 10000.")
+    private boolean pending;
+
     @Option(names = "--limit", paramLabel = "COUNT", description = "Default: 1000.")
     private int limit = 1000;
 
     @Override
     JsonNode send() throws IOException {
+      if (pending && absent) {
+        throw Refusal.invalid(
+            "it is not known yet whether a pending name is absent; give one of --pending and --absent");
+      }
+      if (pending) {
+        return get("names/pending", "under", under, "limit", limit);
+      }
       ObjectNode result = Json.MAPPER.createObjectNode();
       ArrayNode names = result.putArray("names");
       String next = null;
@@ -53,17 +67,20 @@ final class NamesCommand {
 
     @Override
     String describe(JsonNode result) {
+      List<String> fields =
+          pending
+              ? List.of("name", "origin", "state", "expected")
+              : List.of("name", "zone", "verdict", "used");
       String table =
           Output.table(
               result.path("names"),
-              row ->
-                  Stream.of("name", "zone", "verdict", "used")
-                      .map(field -> Output.cell(row, field))
-                      .toList(),
-              "NAME",
-              "ZONE",
-              "VERDICT",
-              "USED");
+              row -> fields.stream().map(field -> Output.cell(row, field)).toList(),
+              fields.stream().map(field -> field.toUpperCase(Locale.ROOT)).toArray(String[]::new));
+      if (!result.path("withheld_zones").isEmpty()) {
+        table +=
+            "\nEvery name of these zones waits too, as they are withheld: "
+                + list(result.path("withheld_zones"));
+      }
       return result.path("more").asBoolean() ? table + "\nThere are more: raise --limit." : table;
     }
   }

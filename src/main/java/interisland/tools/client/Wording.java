@@ -1,6 +1,7 @@
 package interisland.tools.client;
 
 import java.time.Duration;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Replies and times as people read them. */
@@ -27,6 +28,38 @@ public final class Wording {
       text.append(
           "\n; awaiting %s, expected %s"
               .formatted(answer.path("awaiting").asString(), expected(answer)));
+    }
+    return text.toString();
+  }
+
+  /** Where each name of a chain belongs, then why it does or does not resolve, and what to do. */
+  public static String explanation(JsonNode found) {
+    StringBuilder text = new StringBuilder();
+    for (JsonNode step : found.path("steps")) {
+      text.append(step.path("name").asString()).append('\n');
+      for (String field : List.of("suffix", "island", "zone", "held")) {
+        text.append(
+            "  %-8s%s\n"
+                .formatted(
+                    field + ":", step.hasNonNull(field) ? step.path(field).asString() : "none"));
+      }
+      for (JsonNode zone : found.path("zones")) {
+        if (zone.path("zone").equals(step.path("zone"))) {
+          text.append("  serial: %s, %s\n".formatted(zone.path("serial").asString(), age(zone)));
+        }
+      }
+    }
+    text.append(found.path("reason").asString());
+    if (found.hasNonNull("remedy")) {
+      text.append('\n').append(found.path("remedy").asString());
+    }
+    for (JsonNode alarm : found.path("alarms")) {
+      text.append(
+          "\nALARM %s %s: %s"
+              .formatted(
+                  alarm.path("kind").asString(),
+                  alarm.path("subject").asString(),
+                  alarm.path("cause").asString()));
     }
     return text.toString();
   }

@@ -24,7 +24,7 @@ import org.xbill.DNS.Type;
  */
 public final class LocalZones {
   /** The origin of these zones, which is no island's name. */
-  static final String ORIGIN = "";
+  public static final String ORIGIN = "";
 
   /** A suffix or a zone with one of these names does not take the local names below it. */
   public static final List<Name> CATCH_ALLS =

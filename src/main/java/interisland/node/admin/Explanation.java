@@ -1,0 +1,264 @@
+package interisland.node.admin;
+
+import interisland.dns.Name;
+import interisland.node.gateway.Island;
+import interisland.replication.partial.ask.Misses;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Overrides;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** Says why a lookup gives what it does. It runs on the state loop, and changes nothing. */
+final class Explanation {
+  /**
+   * Where one name of a chain of aliases belongs.
+   *
+   * @param held how its zone is held, in words
+   */
+  record Step(
+      Name name,
+      @Nullable Name suffix,
+      @Nullable String island,
+      @Nullable Name zone,
+      String held) {}
+
+  record Verdict(String reason, @Nullable String remedy) {}
+
+  private static final String SEE_ALARM = "Do what the zone's alarm in `interisland status` says.";
+  private static final String RESUME =
+      "Repeat any `hide` given since the backup, then run `interisland resume`.";
+
+  final Answer answer;
+  private final Island island;
+  private final Zones zones;
+  private final int type;
+
+  Explanation(Island island, Name name, int type) {
+    this.island = island;
+    this.type = type;
+    zones = island.state().zones().snapshot();
+    answer = Lookup.answer(zones, name, type, island.state().clock().now());
+  }
+
+  List<Step> steps() {
+    return answer.chain().stream().map(this::step).toList();
+  }
+
+  private Step step(Name name) {
+    Claim claim = zones.claim(name);
+    Zone zone = zoneOf(name);
+    String owner = zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+    if (zone != null && (Overrides.areIn(zone) || isBuiltIn(zone))) {
+      owner = island.state().island();
+    }
+    return new Step(
+        name,
+        claim == null ? null : claim.suffix(),
+        owner,
+        zone == null ? null : zone.apex(),
+        zone == null ? "no zone is known here" : held(zone));
+  }
+
+  /** The zone that the name is read from, or must come into. */
+  private @Nullable Zone zoneOf(Name name) {
+    int asked = name.equals(answer.last()) ? type : Type.CNAME;
+    Answer own = Lookup.answer(zones, name, asked, island.state().clock().now());
+    return (own.status() == Answer.Status.MISS || own.zones().isEmpty())
+        ? Misses.source(zones, Misses.anchor(zones, name, asked))
+        : own.zones().getFirst().zone();
+  }
+
+  private String held(Zone zone) {
+    if (Overrides.areIn(zone)) {
+      return "overridden on this island";
+    }
+    if (isBuiltIn(zone)) {
+      return "built in, for private names";
+    }
+    if (!isOwn(zone)) {
+      return zone.whole()
+          ? "held whole"
+          : Delegations.isResolvers(zone)
+              ? "fetched name by name, through that island's resolver"
+              : "fetched name by name";
+    }
+    String how =
+        !zone.whole()
+            ? "fetched name by name from the resolver"
+            : island.upstream().follows(zone.apex())
+                ? "copied from a primary"
+                : "this island's own";
+    return island.feeds().isHidden(zone.apex()) ? how + ", hidden from other islands" : how;
+  }
+
+  Verdict verdict() {
+    Name name = answer.last();
+    Zone zone = zoneOf(name);
+    return switch (answer.status()) {
+      case MISS -> miss(name, zone);
+      case OK -> found(zone);
+      case NXDOMAIN -> absent(name + " does not exist", zone);
+      case NODATA -> absent(name + " has no record of type " + Type.string(type), zone);
+      case REFUSED -> homeless(name);
+      case AWAITS_RESUME ->
+          new Verdict("The name is overridden, and this island has been restored.", RESUME);
+      case TOO_LONG ->
+          new Verdict(
+              "A DNAME would make the name longer than 255 bytes.", "Shorten that DNAME's target.");
+      case REFERRAL ->
+          new Verdict(
+              name + " is delegated to other servers, and no resolver can fetch it.",
+              "At the island that delegates it, add the child zone with `zone add` or `primary add`, or name a resolver for '.'.");
+      case UNKNOWN_TYPE ->
+          new Verdict(
+              "The name came from a resolver, which is not asked for type "
+                  + Type.string(type)
+                  + " or failed for it.",
+              "At the resolver's island, see `resolver list --json`, and repeat `resolver add` with `--types`.");
+    };
+  }
+
+  private Verdict found(@Nullable Zone zone) {
+    if (answer.stale()) {
+      return new Verdict(
+          "It is answered, but marked stale: its origin has not confirmed it within the zone's bound.",
+          "`interisland plan` shows the next contact. If one has passed, see the alarms here and at that island.");
+    }
+    return (zone != null && Overrides.areIn(zone))
+        ? new Verdict(
+            "It is answered from an override.",
+            "`interisland override remove " + answer.last() + "` ends that.")
+        : new Verdict("It is answered from what this island holds.", null);
+  }
+
+  private Verdict absent(String fact, @Nullable Zone zone) {
+    if (zone == null || isBuiltIn(zone)) {
+      return new Verdict(
+          fact + ". It is a private name, which is never asked of another island.",
+          "Give it records with `interisland override set`.");
+    }
+    if (Overrides.areIn(zone)) {
+      return new Verdict(
+          fact + " in its override, which replaces every type.",
+          "Change it with `interisland override set`.");
+    }
+    if (Delegations.isResolvers(zone)) {
+      return new Verdict(
+          fact + ", says the resolver of " + zone.info().origin() + ".",
+          "Check the spelling. To give it records here alone, use `interisland override set`.");
+    }
+    String where =
+        isOwn(zone)
+            ? (island.upstream().follows(zone.apex())
+                ? "at its primary"
+                : "with `interisland update`")
+            : "at " + zone.info().origin();
+    return new Verdict(
+        fact + " in the zone " + zone.apex() + " as it is held here.",
+        "Check the spelling, or add it "
+            + where
+            + "."
+            + (isOwn(zone) ? "" : " A zone that is hidden there looks the same."));
+  }
+
+  private Verdict homeless(Name name) {
+    Claim claim = zones.claim(name);
+    return claim == null
+        ? new Verdict(
+            name + " is under no island's suffix.",
+            "For outside names, give one island the suffix '.' with `party add`, and run `resolver add . ADDRESS` there.")
+        : new Verdict(
+            "The suffix is " + claim.island() + "'s, which has no zone for the name.",
+            "At "
+                + claim.island()
+                + ", run `zone add FILE`, or `resolver add "
+                + claim.suffix()
+                + " ADDRESS`.");
+  }
+
+  private Verdict miss(Name name, @Nullable Zone zone) {
+    Name anchor = Misses.anchor(zones, name, type);
+    String origin = Misses.islandOf(zones, anchor);
+    boolean own = island.state().island().equals(origin);
+    if (own && island.suffixes().awaitsResume(zone == null ? name : zone.apex())) {
+      return new Verdict(
+          "This island has been restored, and does not serve its own zones yet.", RESUME);
+    }
+    if (Misses.isAwaited(zones, anchor)) {
+      return new Verdict(
+          "Its zone is moving between two islands, so there is nobody to ask yet.",
+          "Finish the move: add the zone's last export at the new island.");
+    }
+    if (zone != null && (zone.info().unsound() || zone.info().barred())) {
+      return new Verdict(
+          "Its zone is withheld, as "
+              + (zone.info().unsound()
+                  ? "its records do not fit their digest."
+                  : "a later serial of it may have been shown."),
+          SEE_ALARM);
+    }
+    if (zone != null && island.feeds().isForked(zone.apex())) {
+      return new Verdict(
+          "The zone's history at "
+              + origin
+              + " no longer fits ours, so nothing more is taken from there.",
+          SEE_ALARM);
+    }
+    if (own) {
+      return island.partials().isBeingResolved(name, type)
+          ? new Verdict(
+              "The resolver has been asked, and has given no sound reply yet.",
+              "If this lasts, see `interisland resolver list`, and try the name at the resolver itself.")
+          : new Verdict(
+              name + " is not held, and is not being fetched.",
+              "Look it up, or `interisland preload` it. If that is refused, it has kept failing or the resolver's zone is full.");
+    }
+    Expectation expected = island.partials().expectedAt(name, type);
+    boolean behind = Misses.isWithheld(zone, name);
+    boolean coming = behind || island.partials().isComing(name, type);
+    String reason =
+        behind
+            ? "Its zone has yet to catch up with " + origin + "."
+            : name
+                + (coming
+                    ? " is not held yet. It is awaited from " + origin + "."
+                    : " is not held, and no request for it is open.");
+    if (expected.linkSilent()) {
+      return new Verdict(
+          reason + " The way there is silent, though the plan has it open.",
+          "Mend the link that `interisland status` names. Requests wait, and are not lost.");
+    }
+    if (expected.at().isEmpty()) {
+      return new Verdict(
+          reason + " The plan has no way there and back.",
+          "Add contacts with `interisland plan replace`.");
+    }
+    return new Verdict(
+        reason,
+        (coming ? "Wait: the reply is expected at " : "Look it up: the reply would come at ")
+            + expected.text()
+            + "."
+            + (behind
+                ? ""
+                : " To have names before they are needed, use `interisland preload`"
+                    + ((zone == null || Delegations.isResolvers(zone))
+                        ? "."
+                        : " or `interisland subscribe " + zone.apex() + "`.")));
+  }
+
+  private boolean isOwn(Zone zone) {
+    return zone.info().origin().equals(island.state().island());
+  }
+
+  private static boolean isBuiltIn(Zone zone) {
+    return zone.info().origin().equals(LocalZones.ORIGIN);
+  }
+}
