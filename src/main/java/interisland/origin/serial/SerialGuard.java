@@ -182,7 +182,7 @@ public final class SerialGuard implements StateModule<Rewind> {
     LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
     boolean barred =
         zone != null
-            && (isOwn(zone) || Overrides.areIn(zone)
+            && ((isOwn(zone) || Overrides.areIn(zone))
                 ? barsOwn.test(apex)
                 : last != null && mustBar(zone, last));
     boolean unbarred = zone != null && zone.info().barred() && !barred;
