@@ -113,25 +113,16 @@ public final class KeyedExchange implements SignedRequests {
     }
     Message message = envelope.message();
     if (message.getTSIG() == null) {
-      KeyedRequest unsigned = new KeyedRequest(message, null, now, () -> {});
-      return isOpenTransfer(unsigned) ? admit(bytes, null, later, work) : serve(unsigned, work);
+      KeyedRequest unsigned = new KeyedRequest(message, null, needsNoKey, now, () -> {});
+      return unsigned.isOpenTransfer() ? admit(bytes, null, later, work) : serve(unsigned, work);
     }
     Signer signer = new Signer(envelope, bytes, name -> key(name, message), clock);
     if (signer.error != Rcode.NOERROR) {
-      return new KeyedRequest(message, signer, now, () -> {})
+      return new KeyedRequest(message, signer, needsNoKey, now, () -> {})
           .reply(signer.error == Rcode.FORMERR ? Rcode.FORMERR : Rcode.NOTAUTH);
     }
     now.keyShown();
     return admit(bytes, signer, later, work);
-  }
-
-  /** Whether it is a transfer without TSIG, to an address that needs none for its zone. */
-  private boolean isOpenTransfer(KeyedRequest request) {
-    Message message = request.message();
-    return request.signer() == null
-        && message.getHeader().getOpcode() == Opcode.QUERY
-        && message.getQuestion() != null
-        && needsNoKey.test(request.replies().client(), request.apex());
   }
 
   /** The charge ends with the first reply, since the transport answers for what is unsent. */
@@ -158,7 +149,7 @@ public final class KeyedExchange implements SignedRequests {
                 release.run();
                 return replies.send(bareReply(bytes, Rcode.FORMERR));
               }
-              return serve(new KeyedRequest(message, signer, replies, release), work);
+              return serve(new KeyedRequest(message, signer, needsNoKey, replies, release), work);
             },
             loop)
         .thenCompose(done -> done)
@@ -209,9 +200,7 @@ public final class KeyedExchange implements SignedRequests {
       return notified(request);
     }
     if (opcode == Opcode.QUERY) {
-      if (!isOpenTransfer(request)) {
-        request.require(Right.TRANSFER);
-      }
+      request.require(Right.TRANSFER);
       return transfers.serve(request);
     }
     request.require(Right.UPDATE);

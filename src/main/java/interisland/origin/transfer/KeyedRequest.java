@@ -5,9 +5,11 @@ import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +26,15 @@ import org.xbill.DNS.Section;
  * A request that was understood, and the means to reply to it. One thread at a time uses it.
  *
  * @param signer null if the request had no TSIG
+ * @param needsNoKey whether an address may transfer a zone without TSIG
  * @param answered runs whenever a reply is handed to the transport
  */
 record KeyedRequest(
-    Message message, @Nullable Signer signer, SignedRequests.Replies replies, Runnable answered) {
+    Message message,
+    @Nullable Signer signer,
+    BiPredicate<InetAddress, Name> needsNoKey,
+    SignedRequests.Replies replies,
+    Runnable answered) {
   private static final Logger LOG = LoggerFactory.getLogger(KeyedRequest.class);
   private static final int RCODE_AT = 3;
   private static final int PLAIN_UDP_BYTES = 512;
@@ -40,8 +47,19 @@ record KeyedRequest(
     return Name.of(message.getQuestion().getName());
   }
 
-  /** Throws a refusal unless the request's key has this right in its zone. */
+  /** Whether it is a transfer without TSIG, to an address that needs none for its zone. */
+  boolean isOpenTransfer() {
+    return signer == null
+        && message.getHeader().getOpcode() == Opcode.QUERY
+        && message.getQuestion() != null
+        && needsNoKey.test(replies.client(), apex());
+  }
+
+  /** Throws a refusal unless the request's key, or its address, has this right in its zone. */
   void require(Right right) {
+    if (right == Right.TRANSFER && isOpenTransfer()) {
+      return;
+    }
     Optional.ofNullable(signer)
         .flatMap(Signer::grant)
         .orElseThrow(

@@ -2,6 +2,7 @@ package interisland.serve.http;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.base.udp.Families;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
@@ -122,12 +123,12 @@ public final class ApiServer implements AutoCloseable {
 
   /** Opens the port. Its clients wait in the backlog until a server takes it. */
   public static ServerSocketChannel listen(InetSocketAddress address) throws IOException {
-    ServerSocketChannel socket = ServerSocketChannel.open();
+    ServerSocketChannel socket = ServerSocketChannel.open(Families.of(address));
     try {
       return socket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, BACKLOG);
     } catch (IOException e) {
       socket.close();
-      throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
+      throw new IOException("cannot listen on TCP " + address + ": " + e.getMessage(), e);
     }
   }
 

@@ -1,14 +1,9 @@
 package interisland.serve.http;
 
-import interisland.base.udp.Families;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -41,19 +36,6 @@ final class BoundedConnector extends ServerConnector {
     super(server, 0, 1, protocols);
     this.budget = budget;
     this.access = access;
-  }
-
-  @Override
-  protected ServerSocketChannel openAcceptChannel() throws IOException {
-    InetSocketAddress address = new InetSocketAddress(getHost(), getPort());
-    ServerSocketChannel channel = ServerSocketChannel.open(Families.of(address));
-    try {
-      channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
-      return channel.bind(address, getAcceptQueueSize());
-    } catch (IOException e) {
-      channel.close();
-      throw new IOException("cannot listen on TCP " + address + ": " + e.getMessage(), e);
-    }
   }
 
   @Override

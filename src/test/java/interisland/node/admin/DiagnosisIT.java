@@ -26,7 +26,7 @@ class DiagnosisIT {
             """
         [islands.earth]
         nodes = 1
-        suffixes = ["earth.", "example.", "unused."]
+        suffixes = ["earth.", "example.", "unused.", "arpa."]
         zones = ["ZONES/earth.zone", "ZONES/library.earth.zone"]
         [islands.tharsis]
         suffixes = ["tharsis."]

@@ -350,7 +350,8 @@ class TransfersTest {
 
     rig.replica.await(
         new Transfers(rig.replica, rig.ledger, (_, _) -> false, state.loop(), state.background())
-            .serve(new KeyedRequest(envelope.message(), signer, client, () -> {})));
+            .serve(
+                new KeyedRequest(envelope.message(), signer, (_, _) -> false, client, () -> {})));
 
     assertThat(client.received).hasSize(2);
     assertThat(new Message(client.received.getLast()).getRcode()).isEqualTo(Rcode.REFUSED);
