@@ -146,6 +146,10 @@ paths:
                 properties:
                   now_ms: {type: integer}
                   links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+                  ways:
+                    type: array
+                    description: For the first few other islands, when a bundle that leaves now arrives, and how long it waits for contacts.
+                    items: {type: object, properties: {island: {type: string}, arrival_ms: {type: integer}, wait_ms: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/plan:
     get:

@@ -58,8 +58,12 @@ export const instant = (time) =>
   `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 export async function call(path) {
-  const reply = await fetch(path, { signal: AbortSignal.timeout(15000) });
-  const body = await reply.json();
+  const silent = () => {
+    const words = "This gateway does not answer. Try again, or open another gateway of the island.";
+    throw Object.assign(new Error(words), { silent: true });
+  };
+  const reply = await fetch(path, { signal: AbortSignal.timeout(15000) }).catch(silent);
+  const body = await reply.json().catch(silent);
   if (body.error) {
     throw Object.assign(new Error(body.error), { refused: true, final: reply.status === 404 });
   }

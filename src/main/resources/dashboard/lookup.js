@@ -36,7 +36,7 @@ async function follow(query, first) {
       ticket = answer.ticket;
       remember();
       show("ticket", "Ticket ", element("code", "", ticket));
-      show("answer", ...pending(answer));
+      show("answer", ...pending(answer, answer.name ?? query.get("name")));
     } else {
       ticket = null;
       const name = answer.name ?? query.get("name");
@@ -46,9 +46,9 @@ async function follow(query, first) {
   } while (ticket && mine === latest);
 }
 
-function pending(answer) {
+function pending(answer, name) {
   return [
-    element("p", "warn", "Pending."),
+    element("p", "", text("warn", "Pending."), ` For ${name}`),
     note(
       answer.expected_at
         ? `The reply is expected at ${instant(answer.expected_at)}, and will appear here.`

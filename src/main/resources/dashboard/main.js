@@ -26,6 +26,13 @@ async function refresh() {
   const started = Date.now();
   const status = await call("v1/status");
   const plan = await drawPlan(status);
+  const last = recentMs.at(-1);
+  recentMs = [...recentMs.slice(-2), Date.now() - started];
+  // A node that stalled may have given its status before that. One that is always slow passes.
+  if (Date.now() - started > GRACE_MS + 2 * last) {
+    outdate("this node has not answered lately");
+    return 0;
+  }
   shown = status;
   document.title = `${status.node} · Interisland`;
   show("island", status.island);
@@ -36,7 +43,6 @@ async function refresh() {
   }
   document.querySelector("main").classList.remove("outdated");
   heardAt = Date.now();
-  recentMs = [...recentMs.slice(-2), Date.now() - started];
   const usual = Math.min(...recentMs);
   const wait = Math.min(MAX_PAUSE_MS, Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usual));
   freshUntil = Date.now() + wait + 2 * usual + GRACE_MS;
@@ -45,7 +51,10 @@ async function refresh() {
 
 /** A node that is catching up may not have the plan yet. */
 function drawPlan(status) {
-  return refreshTimeline(status).catch(() => {
+  return refreshTimeline(status).catch((error) => {
+    if (!error.refused) {
+      throw error;
+    }
     show("timeline", note("Unknown: this node cannot give the plan now."));
     return null;
   });
@@ -54,6 +63,10 @@ function drawPlan(status) {
 function outdate(why) {
   show("health", text("bad", `Health unknown: ${why}. What is shown is out of date.`));
   document.querySelector("main").classList.add("outdated");
+}
+
+function failed(error) {
+  outdate(error.silent ? "this node does not answer" : error.message);
 }
 
 /** A paused node fails no call, and a hidden or sleeping page makes none. */
@@ -77,12 +90,13 @@ async function probe() {
   probing = false;
 }
 
-document.getElementById("span").onchange = () => shown && drawPlan(shown);
+document.getElementById("span").onchange = () => shown && drawPlan(shown).catch(failed);
 document.getElementById("filter").oninput = () => shown && showZones(shown);
 document.getElementById("lookup").onsubmit = (event) => {
   event.preventDefault();
   lookUp(event.target);
 };
+window.onhashchange = resumeTicket;
 document.onvisibilitychange = checkAge;
 setInterval(checkAge, 250);
 resumeTicket();
@@ -92,7 +106,7 @@ for (;;) {
   try {
     wait = document.hidden ? wait : await refresh();
   } catch (error) {
-    outdate(`this node does not answer (${error.message})`);
+    failed(error);
   }
   await pause(wait);
 }

@@ -1,6 +1,6 @@
 // The panels that show a node's status.
-import { bar, count, duration, element, metric, note, show, table, text } from "./format.js";
-import { isSilent, ways } from "./timeline.js";
+import { bar, count, duration, element, instant, metric, note, show, table, text } from "./format.js";
+import { ways } from "./timeline.js";
 
 const MAX_ROWS = 25;
 
@@ -15,6 +15,12 @@ const drains = new Map();
 
 /** For each origin: its last heartbeat, the pieces received, and when more last came without one. */
 const arrivals = new Map();
+
+/** A count of received serials is shown until none has come for this long. */
+const LULL_MS = 60000;
+
+/** For each origin: where that count began, and where it stands. */
+const runs = new Map();
 
 export function showAlarms(status) {
   show(
@@ -74,27 +80,30 @@ export function showTiles(status, plan) {
   );
 }
 
-/** The state of this island's own links. */
+/** When the other islands can next be reached. */
 function contact(status, plan) {
+  const others = (list) => (list.length > 1 ? ` and ${count(list.length - 1)} more` : "");
   const own = plan.links.filter((link) => [link.from, link.to].includes(status.island));
-  const names = (link) => `${link.from} → ${link.to}`;
-  const [first] = own.filter((link) => link.next).sort((a, b) => a.next.start_ms - b.next.start_ms);
-  if (!first) {
-    return ["Contacts", own.length ? "bad" : "faint", "None", "the plan has no more"];
+  if (!plan.ways.length) {
+    const why = own.length ? "the plan leads to no other island" : "the plan has no more";
+    return ["Contacts", own.length ? "bad" : "faint", "None", why];
   }
-  const silent = own.find((link) => isSilent(link, status));
-  if (silent) {
-    return ["Contacts", "bad", "Silent", names(silent)];
+  const silent = status.alarms.filter((alarm) => alarm.kind.endsWith("-silent"));
+  if (silent.length) {
+    const who = silent[0].subject + others(silent);
+    return ["Contacts", "bad", "Silent", `${who}: out of reach until a link is mended`];
   }
-  const wait = (first.next.start_ms - plan.now_ms) / 1000;
-  if (wait > 0) {
-    return ["Next contact", "warn", `in ${duration(wait)}`, names(first)];
+  const reached = (way) => `${way.island} in ${duration((way.arrival_ms - plan.now_ms) / 1000)}`;
+  const open = plan.ways.filter((way) => way.wait_ms <= 0);
+  const closed = plan.ways.filter((way) => way.wait_ms > 0).sort((a, b) => a.wait_ms - b.wait_ms);
+  const later = `reaches ${closed.slice(0, 2).map(reached).join(", ")}${others(closed.slice(1))}`;
+  if (!open.length) {
+    return ["Next contact", "warn", `in ${duration(closed[0].wait_ms / 1000)}`, later];
   }
-  const waits = ways(plan, status.island, (ms, next) => Math.max(ms, next.start_ms - plan.now_ms));
-  const [far, ms] = [...waits].reduce((a, b) => (b[1] > a[1] ? b : a));
-  return ms > 0
-    ? ["Contacts", "warn", "Partly open", `${names(first)}; ${far} in ${duration(ms / 1000)}`]
-    : ["Contacts", "", "Open", `${names(first)}, by the plan`];
+  const now = open[0].island + others(open);
+  return closed.length
+    ? ["Contacts", "warn", "Partly open", `to ${now}; ${later}`]
+    : ["Contacts", "", "Open", `to ${now}, by the plan`];
 }
 
 export function showZones(status) {
@@ -107,6 +116,10 @@ export function showZones(status) {
   const zones = status.zones
     .filter((zone) => zone.zone.includes(wanted))
     .sort((a, b) => used(b) - used(a));
+  if (!zones.length) {
+    show("zones", note(wanted ? `No zone's name has "${wanted}" in it.` : "No zone is held."));
+    return;
+  }
   const age = (zone) => {
     if (zone.age_s === null || (zone.origin === status.island && zone.age_s === 0)) {
       const absent = zone.whole ? "withheld" : "nothing held yet";
@@ -150,7 +163,7 @@ export function showBacklog(status, plan) {
       (origin) => [
         origin.origin,
         heard(origin.last_heartbeat),
-        progress(origin, status, now, isOverdue(origin)),
+        text("", progress(origin, status, now, isOverdue(origin)), ...received(origin, now)),
       ],
     ),
     ...limited(
@@ -199,9 +212,30 @@ function progress(origin, status, now, overdue) {
   return text("", `at least ${count(left)} serials${estimate}`, bar("good", done / first.size));
 }
 
-/** After a cut, the heartbeat that announces a backlog can be behind that backlog. */
+/** Counts the serials that have come since the last lull, whether or not any were announced. */
+function received(origin, now) {
+  const held = origin.transactions_held;
+  const zones = `${origin.epoch} ${origin.zones_whole}`;
+  let run = runs.get(origin.origin);
+  if (run?.zones !== zones || held < run.held) {
+    run = { zones, held, first: held, since: now, movedAt: 0 };
+  } else if (held > run.held) {
+    run = { ...run, held, movedAt: Date.now() };
+  } else if (Date.now() - run.movedAt > LULL_MS) {
+    run = { ...run, first: held, since: now };
+  }
+  runs.set(origin.origin, run);
+  return held > run.first
+    ? [element("div", "", `serials received since ${instant(run.since)}: ${count(held - run.first)}`)]
+    : [];
+}
+
+/**
+ * After a cut, the heartbeat that announces a backlog can be behind that backlog. A hub's pieces
+ * may be of any feed, so only the origin's own count.
+ */
 function isArriving(origin, status) {
-  const from = status.post.destinations.find((each) => each.island === origin.upstream);
+  const from = status.post.destinations.find((each) => each.island === origin.origin);
   const pieces = (from?.received_pieces ?? 0) + (from?.undelivered_pieces ?? 0);
   const last = arrivals.get(origin.origin);
   let at = 0;

@@ -32,7 +32,7 @@ export async function refreshTimeline(status) {
 }
 
 /** Whether this is one of the island's own links, and its other end does not answer. */
-export function isSilent(link, status) {
+function isSilent(link, status) {
   const other = { [link.from]: link.to, [link.to]: link.from }[status.island];
   return status.alarms.some((alarm) => alarm.kind.endsWith("-silent") && alarm.subject === other);
 }

@@ -37,11 +37,13 @@ public final class PeerInbox {
   }
 
   public void listen(Consumer<Member> hungUp) {
-    environment.network().onHangUp(bytes -> queue(bytes, (sender, _) -> hungUp.accept(sender)));
-    environment.network().listen(bytes -> queue(bytes, handler));
+    environment
+        .network()
+        .onHangUp(bytes -> queue(bytes, false, (sender, _) -> hungUp.accept(sender)));
+    environment.network().listen(bytes -> queue(bytes, true, handler));
   }
 
-  private void queue(byte[] bytes, BiConsumer<Member, PeerMessage> taker) {
+  private void queue(byte[] bytes, boolean isNew, BiConsumer<Member, PeerMessage> taker) {
     if (queuedBytes.get() < MAX_BYTES) {
       queuedBytes.addAndGet(bytes.length);
       environment
@@ -49,15 +51,15 @@ public final class PeerInbox {
           .executeHere(
               () -> {
                 queuedBytes.addAndGet(-bytes.length);
-                guard.accept(() -> deliver(bytes, taker));
+                guard.accept(() -> deliver(bytes, isNew, taker));
               });
     }
   }
 
-  private void deliver(byte[] bytes, BiConsumer<Member, PeerMessage> taker) {
+  private void deliver(byte[] bytes, boolean isNew, BiConsumer<Member, PeerMessage> taker) {
     try {
       PeerEnvelope envelope = PeerEnvelope.decode(bytes);
-      if (peers.admit(envelope)) {
+      if (peers.admit(envelope, isNew)) {
         taker.accept(envelope.sender(), envelope.message());
       }
     } catch (MalformedException e) {

@@ -103,14 +103,21 @@ public final class Peers {
         .send(to.address(), new PeerEnvelope(cluster, self, incarnation, message).encode());
   }
 
-  /** Whether to act on a message: not if it is from another cluster, or an older copy of a node. */
-  boolean admit(PeerEnvelope envelope) {
+  /**
+   * Whether to act on a message: not if it is from another cluster, or an older copy of a node.
+   *
+   * @param isNew false for the last message of a connection that has closed, which is no sign of
+   *     life
+   */
+  boolean admit(PeerEnvelope envelope, boolean isNew) {
     Member sender = envelope.sender();
     if (sender.equals(self) || (known.size() >= MAX_PEERS && !known.containsKey(sender))) {
       return false;
     }
     Peer peer = known.computeIfAbsent(sender, _ -> new Peer());
-    peer.heardNanos = environment.raft().nanos();
+    if (isNew) {
+      peer.heardNanos = environment.raft().nanos();
+    }
     if (cluster != 0 && envelope.cluster() != 0 && envelope.cluster() != cluster) {
       peer.hello = null;
       environment

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Judges by one plan whether an island can reach the others, and hears them. Immutable. */
 final class Reach {
@@ -26,6 +27,9 @@ final class Reach {
 
   /** A hub's feeds take turns. */
   private static final long HUB_QUIET_MS = Duration.ofHours(2).toMillis();
+
+  /** Twice what each feed adds to a round of those turns. */
+  private static final long HUB_TURN_MS = 30_000;
 
   private final String self;
   private final Routes routes;
@@ -55,22 +59,49 @@ final class Reach {
     }
     Map<String, Long> heard = new HashMap<>();
     post.destinations().forEach(each -> heard.put(each.island(), each.heardAt()));
-    // Each upstream is judged by one feed: its own, or else the liveliest that it passes on.
-    Comparator<Pulse> order =
-        Comparator.comparing(Reach::isPassedOn).thenComparingLong(pulse -> -pulse.time());
-    for (Pulse pulse : pulses.stream().sorted(order).toList()) {
-      if (judged.add(pulse.upstream())) {
-        long heardAt = Math.max(pulse.time(), heard.getOrDefault(pulse.upstream(), 0L));
-        long nextBeat = heardAt + (isPassedOn(pulse) ? HUB_QUIET_MS : QUIET_MS) + marginMs;
-        if (nextBeat < now) {
-          routes
-              .route(pulse.origin(), self, nextBeat)
-              .filter(route -> route.arrivalMs() + marginMs < now)
-              .ifPresent(route -> found.add(silent(pulse.origin(), heardAt, route)));
-        }
+    Map<String, Long> feeds =
+        pulses.stream().collect(Collectors.groupingBy(Pulse::upstream, Collectors.counting()));
+    // Hubs go first, since a silent one accounts for every origin behind it.
+    for (Pulse pulse : pulses.stream().sorted(Comparator.comparing(Reach::isPassedOn)).toList()) {
+      if (judged.contains(pulse.origin()) || judged.contains(pulse.upstream())) {
+        continue;
+      }
+      // A hub's own traffic says nothing of the origins behind it.
+      long heardAt = Math.max(pulse.time(), heard.getOrDefault(pulse.origin(), 0L));
+      long nextBeat = heardAt + QUIET_MS + marginMs;
+      long turnMs =
+          isPassedOn(pulse)
+              ? Math.max(HUB_QUIET_MS, HUB_TURN_MS * feeds.getOrDefault(pulse.upstream(), 0L))
+              : 0;
+      Optional<Route> overdue =
+          nextBeat + turnMs < now
+              ? wayOfHeartbeat(pulse, nextBeat, turnMs)
+                  .filter(route -> route.arrivalMs() + marginMs < now)
+              : Optional.empty();
+      if (overdue.isPresent()) {
+        found.add(silent(pulse.origin(), heardAt, overdue.get()));
+        judged.add(pulse.origin());
       }
     }
     return found;
+  }
+
+  /** The planned way of a heartbeat that is sent then, and waits so long for its turn at a hub. */
+  private Optional<Route> wayOfHeartbeat(Pulse pulse, long sentAt, long turnMs) {
+    if (!isPassedOn(pulse)) {
+      return routes.route(pulse.origin(), self, sentAt);
+    }
+    return routes
+        .route(pulse.origin(), pulse.upstream(), sentAt)
+        .flatMap(
+            toHub ->
+                routes
+                    .route(pulse.upstream(), self, toHub.arrivalMs() + turnMs)
+                    .map(
+                        onward ->
+                            new Route(
+                                Stream.concat(toHub.hops().stream(), onward.hops().stream())
+                                    .toList())));
   }
 
   List<String> others() {

@@ -23,6 +23,8 @@ public record FeedStatus(
    * An origin that this island follows.
    *
    * @param lastHeartbeat the origin's time in its last heartbeat here, or 0
+   * @param transactionsHeld the sum of its whole zones' sequences here, which rises by one for each
+   *     serial that is applied
    * @param transactionsBehind how many that heartbeat listed that are not yet applied
    * @param stagedBytes what has come of full copies and long messages that are not yet complete
    * @param offeredEpoch a new epoch that waits for an operator's adoption
@@ -36,6 +38,7 @@ public record FeedStatus(
       int zonesListed,
       int zonesWhole,
       int zonesBehind,
+      long transactionsHeld,
       long transactionsBehind,
       long stagedBytes,
       @Nullable Long offeredEpoch,

@@ -71,9 +71,11 @@ final class Inspector {
 
   private static FeedStatus.Origin origin(Feed feed, FeedTopology topology) {
     List<FeedStatus.Lag> behind = new ArrayList<>();
+    long held = 0;
     long transactions = 0;
     for (Listing listing : feed.catalog.all()) {
       Zone zone = feed.held(listing.id());
+      held += zone == null ? 0 : zone.head().sequence();
       boolean forked = feed.state.forked.contains(listing.id());
       if (zone == null && listing.shape().whole() && feed.takes(listing.apex())) {
         behind.add(new FeedStatus.Lag(listing.apex(), null, listing.sequence(), false));
@@ -92,6 +94,7 @@ final class Inspector {
         feed.catalog.size(),
         feed.holdings.rows().size(),
         behind.size(),
+        held,
         transactions,
         feed.copies.stagedBytes() + state.parkedBytes,
         orNull(state.offeredEpoch),

@@ -6,6 +6,7 @@ import interisland.cluster.state.StateContext;
 import interisland.dtn.directory.Directory;
 import interisland.federation.Party;
 import interisland.federation.plan.Plan;
+import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,7 +36,17 @@ public final class ContactRoutes implements RouteGroup {
   /** One direction. {@code next} is the window now open or next to open, however far off. */
   private record Link(String from, String to, @Nullable Span next, List<Span> windows) {}
 
-  private record Timeline(long nowMs, List<Link> links) {}
+  /** A bundle for this island that leaves now arrives then, after waiting so long for contacts. */
+  private record Way(String island, long arrivalMs, long waitMs) {
+    static Way of(Route route, long now) {
+      long travelMs =
+          route.hops().stream().mapToLong(hop -> hop.arrivalMs() - hop.departureMs()).sum();
+      return new Way(
+          route.hops().getLast().to(), route.arrivalMs(), route.arrivalMs() - now - travelMs);
+    }
+  }
+
+  private record Timeline(long nowMs, List<Link> links, List<Way> ways) {}
 
   private final StateContext replica;
   private final Directory directory;
@@ -60,7 +71,8 @@ public final class ContactRoutes implements RouteGroup {
     long end = now + 1000 * Math.min(call.count("after_s"), MAX_SPAN_S);
     Plan plan = directory.routes().plan();
     List<Link> links = new ArrayList<>();
-    for (Ends ends : links(now)) {
+    List<Route> routes = routes(now);
+    for (Ends ends : links(routes)) {
       List<Window> windows =
           plan.timeline(start, end, contact -> ends.equals(new Ends(contact.from(), contact.to())));
       links.add(
@@ -70,17 +82,25 @@ public final class ContactRoutes implements RouteGroup {
               plan.currentOrNext(ends.from(), ends.to(), now).map(Span::of).orElse(null),
               windows.stream().limit(MAX_WINDOWS).map(Span::of).toList()));
     }
-    call.json(200, new Timeline(now, links));
+    call.json(
+        200, new Timeline(now, links, routes.stream().map(route -> Way.of(route, now)).toList()));
   }
 
-  /** Those on the routes to the first few other islands, and then the rest of our own. */
-  private List<Ends> links(long now) {
+  /** The routes to the first few other islands. */
+  private List<Route> routes(long now) {
+    String self = replica.island();
+    return directory.federation().parties().stream()
+        .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
+        .limit(MAX_ROUTES)
+        .flatMap(party -> directory.routes().route(self, party.name(), now).stream())
+        .toList();
+  }
+
+  /** Those on the routes, and then the rest of our own. */
+  private List<Ends> links(List<Route> routes) {
     String self = replica.island();
     Stream<Ends> onRoutes =
-        directory.federation().parties().stream()
-            .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
-            .limit(MAX_ROUTES)
-            .flatMap(party -> directory.routes().route(self, party.name(), now).stream())
+        routes.stream()
             .flatMap(route -> route.hops().stream())
             .map(hop -> new Ends(hop.from(), hop.to()));
     Stream<Ends> own =

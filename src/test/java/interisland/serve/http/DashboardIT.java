@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -97,7 +98,7 @@ class DashboardIT {
     lookUp("films.library.earth");
     shows("answer", "Pending.", "The reply is expected at");
     shows("tiles", "Answering", "1 of 3 zones stale", "Open tickets\n1");
-    shows("tiles", "Partly open\n", "orbiter", "earth in");
+    shows("tiles", "Next contact\nin 3 d 23 h", "earth in 3 d 23 h");
     assertThat(text("tiles")).doesNotContain("earth →");
     screenshot("blackout");
 
@@ -107,7 +108,19 @@ class DashboardIT {
     assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo(ticket);
     browser.navigate().refresh();
     shows("ticket", ticket);
-    shows("answer", "Pending.");
+    shows("answer", "Pending.", "films.library.earth");
+    String link = browser.getCurrentUrl();
+    lookUp("tharsis");
+    shows("answer", "from tharsis.");
+    browser.get(link);
+    shows("ticket", ticket);
+    browser.findElement(By.id("filter")).sendKeys("q");
+    shows("zones", "No zone's name has \"q\" in it.");
+    browser.findElement(By.id("filter")).sendKeys(Keys.BACK_SPACE);
+
+    // The orbiter has set, and is back long before Earth.
+    lab.command("lab", "skip", "--to", 864_000 + 30_000).ok();
+    shows("tiles", "Next contact\nin 3 d 15 h", "earth in 3 d 15 h");
 
     browser.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
@@ -176,7 +189,111 @@ class DashboardIT {
     shows("health", "tharsis is healthy");
     lab.command("lab", "kill", "tharsis-1").ok();
     Thread.sleep(6000);
-    assertThat(text("health")).contains("out of date");
+    assertThat(text("health")).contains("out of date").doesNotContain("fetch");
+    lookUp("tharsis");
+    shows("answer", "This gateway does not answer.");
+  }
+
+  /** Has the page note each text that its health shows from now on. */
+  private void recordHealth() {
+    browser.executeScript(
+        """
+        window.healths = [];
+        const line = document.getElementById("health");
+        new MutationObserver(() => healths.push(line.textContent)).observe(line, { childList: true });
+        """);
+  }
+
+  private void neverLookedHealthy() {
+    assertThat(String.valueOf(browser.executeScript("return healths.join()")))
+        .doesNotContain("is healthy");
+  }
+
+  @Test
+  void aStoppedPeerThatIsThenKilledStaysDown() throws Exception {
+    long pid = lab.endpoints().node("tharsis-3").pid();
+    shows("health", "tharsis is healthy");
+    Shell.run("kill", "-STOP", pid).ok();
+    try {
+      shows("health", "gateway-down");
+      recordHealth();
+    } finally {
+      Shell.run("kill", "-KILL", pid).ok();
+    }
+    Thread.sleep(5000);
+    neverLookedHealthy();
+  }
+
+  @Test
+  void aStallBetweenThePagesTwoCallsLeavesItGrey() throws Exception {
+    shows("health", "tharsis is healthy");
+    browser.executeAsyncScript(
+        """
+        const [reached] = arguments, real = fetch;
+        const gate = new Promise((open) => (window.openGate = open));
+        window.fetch = (path, options) => path.startsWith("v1/contacts")
+          ? (reached(), gate.then(() => real(path, options)))
+          : real(path, options);
+        """);
+    long pid = lab.endpoints().node("tharsis-1").pid();
+    Shell.run("kill", "-STOP", pid).ok();
+    try {
+      browser.executeScript("openGate()");
+      shows("health", "out of date");
+      recordHealth();
+      // The second call gives up after 15 s.
+      Thread.sleep(17_000);
+      neverLookedHealthy();
+    } finally {
+      Shell.run("kill", "-CONT", pid).ok();
+    }
+    shows("health", "tharsis is healthy");
+  }
+
+  @Test
+  void anOriginThatIsCutOffBehindAHubIsShownAsSilent() throws Exception {
+    lab.close();
+    lab =
+        RunningLab.up(
+            "dashboard-hub",
+            """
+        relays = ["orbiter"]
+        [islands.earth]
+        nodes = 1
+        suffixes = ["earth."]
+        zones = ["ZONES/earth.zone"]
+        replicate = ["tharsis."]
+        [islands.tharsis]
+        nodes = 1
+        suffixes = ["tharsis."]
+        zones = ["ZONES/tharsis.zone"]
+        [islands.luna]
+        nodes = 1
+        suffixes = ["luna."]
+        replicate = ["earth.", "tharsis."]
+        """
+                + contact("earth", "orbiter", 0, CONJUNCTION_END_S, 1)
+                + contact("orbiter", "tharsis", 0, CONJUNCTION_END_S, 0.05)
+                + contact("earth", "luna", 0, CONJUNCTION_END_S, 0.5));
+    browser.get(lab.endpoints().node("luna-1").http());
+    shows("health", "luna is healthy");
+    shows("tiles", "Open\n");
+    lab.command("lab", "link", "down", "earth", "orbiter").ok();
+    lab.command("lab", "skip", "--to", 3 * 86_400).ok();
+    shows("alarms", "island-silent: tharsis", "orbiter to earth");
+    shows("tiles", "Silent\ntharsis");
+    lab.command("update", "--island=earth", "--zone=earth.", "--add=new.earth. 60 IN A 10.0.0.9")
+        .ok();
+    shows("backlog", "serials received");
+    assertThat(text("alarms")).doesNotContain("island-silent: earth");
+    assertThat(text("backlog").lines().filter(row -> row.startsWith("tharsis")))
+        .singleElement()
+        .asString()
+        .contains("unknown until the next heartbeat");
+
+    lab.command("lab", "link", "up", "earth", "orbiter").ok();
+    lab.command("lab", "skip", "--to", 3 * 86_400 + 3600).ok();
+    shows("health", "luna is healthy");
   }
 
   @Test
@@ -205,7 +322,9 @@ class DashboardIT {
 
     lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
     eventually(() -> assertThat(text("backlog")).containsAnyOf("arriving", "serials"));
+    eventually(() -> assertThat(text("backlog")).containsPattern("UTC: ([12],)?[0-9]{1,3}(\\n|$)"));
     shows("backlog", "nothing as of that heartbeat");
+    shows("backlog", "serials received since", ": 3,000");
     assertThat(lab.dig("tharsis-1", "h2999.earth.", "TYPE999")).contains("ANSWER: 1");
   }
 

@@ -69,6 +69,7 @@ class DashboardScriptsIT {
       const plan = {
         now_ms: now,
         links: [link("orbiter", "mars", 0, 10), link("earth", "orbiter", now + waitMs, 1200000)],
+        ways: [{ island: "earth", arrival_ms: now + waitMs + 1200000, wait_ms: waitMs }],
       };
       const origin =
         { origin: "earth", last_heartbeat: now - heartbeatAgeMs, transactions_behind: behind };
@@ -117,7 +118,7 @@ class DashboardScriptsIT {
 
   @Test
   void anOpenLinkToARelayDoesNotPassForAWayToEarth() throws IOException {
-    assertThat(panels(9 * 24 * 60, 21, 0)).contains("Partly open", "earth in 9 d");
+    assertThat(panels(9 * 24 * 60, 21, 0)).contains("Next contact,warn,in 9 d", "earth in 9 d");
   }
 
   @BeforeAll
