@@ -20,6 +20,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
 | [waiting-for-replies](waiting-for-replies.md) | holding a miss on a short link |
 | [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, and transfers without a key |
+| [diagnosis](diagnosis.md) | explaining a lookup, the orders' history, and a health that tells the truth |
+| [refresh-by-use](refresh-by-use.md) | what outside names cost, pacing, moved aliases and a second address |
 | [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Programs that have no TSIG, or that speak only TLS, use a gateway as {@code init} makes it. */
-class StockClientsIT {
+class TlsAndKeylessClientsIT {
   private static final String HEAD =
       "$TTL 5\n@ SOA ns.earth. admin.earth. %d 3600 1 86400 5\n@ NS ns.earth.\n";
   private static final int HOSTS = 30_000;
@@ -29,7 +29,7 @@ class StockClientsIT {
   @BeforeAll
   static void up() throws Exception {
     List.of("kdig", "/usr/sbin/unbound").forEach(Shell::require);
-    site = new SealedSite("stock-clients");
+    site = new SealedSite("tls-and-keyless");
     Files.writeString(
         site.config(), "dns_tls = '" + NODE + ":853'\n" + Files.readString(site.config()));
     site.start(true);
@@ -113,6 +113,9 @@ class StockClientsIT {
           control-enable: no
         """
                 .formatted(PRIVATE, site.folder, NODE));
+    // Unbound ignores outgoing-interface for a transfer, which here comes from the gateway's
+    // address.
+    order("secondary", "add", NODE + ":5353", "block.earth.", "--no-key").ok();
     List<String> command = new ArrayList<>(site.inside());
     command.addAll(List.of("/usr/sbin/unbound", "-d", "-c", config.toString()));
     Process unbound =
