@@ -116,7 +116,9 @@ public final class GatewayProcess {
     HealthWatch health = new HealthWatch(gateway);
     // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
     ServerSocketChannel httpSocket = ApiServer.listen(own.http());
-    try (var _ = DnsServer.start(own.dns(), own.workers(), gateway.answerer(), fencePort);
+    try (var _ =
+            DnsServer.start(
+                own.dns(), own.workers(), own.xdpInterface(), gateway.answerer(), fencePort);
         var tlsPorts = new TlsPorts(gateway, own, fencePort, httpSocket, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",

@@ -109,6 +109,7 @@ public final class ConfigWatch {
               values.put("dns_tls", gateway.dnsTls());
               values.put("http_tls", gateway.httpTls().isPresent());
               values.put("workers", gateway.workers());
+              values.put("xdp_interface", gateway.xdpInterface());
             });
     return values;
   }

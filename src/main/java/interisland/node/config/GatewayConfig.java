@@ -27,6 +27,9 @@ import java.util.Set;
  * @param replicate patterns of the remote zones that are pushed here whole
  * @param orders what it says of hidden zones, primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
+ * @param xdpInterface where plain UDP queries are taken by AF_XDP, which about halves the kernel's
+ *     time for a lookup. It is off by default, since it needs privileges and goes round the host's
+ *     firewall. Turn it on if lookups fill a gateway's processors. See journal/af-xdp.md.
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
  * @param waitForReply how long a DNS miss may be held if its reply is due by then, so that a new
  *     name resolves at the first try. It is zero by default, since a held miss does not get its
@@ -47,6 +50,7 @@ public record GatewayConfig(
     List<Command<?>> orders,
     Access access,
     int workers,
+    Optional<String> xdpInterface,
     Optional<Integer> ticketsPerAddress,
     Duration waitForReply,
     byte[] islandSecret,
@@ -90,6 +94,7 @@ public record GatewayConfig(
         top.key("secrets")
             .checked(() -> new Access(secrets.tokens(), secrets.tsigKeys(), networks)),
         top.optional("workers").map(v -> v.count(1, MAX_WORKERS)).orElse(defaultWorkers()),
+        top.optional("xdp_interface").map(Section.Value::text),
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
         top.optional("wait_for_reply_s")
             .map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S))))

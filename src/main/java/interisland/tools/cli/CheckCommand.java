@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.base.time.SystemClock;
+import interisland.base.udp.XdpPort;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
@@ -22,6 +23,7 @@ import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,6 +43,9 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = "Check configs, scenarios, federation files (plans) and zone files.")
 final class CheckCommand implements Callable<Integer> {
+  /** Each costs a search of the plan, and a headquarters may have thousands. */
+  private static final int ISLANDS_TRIED = 32;
+
   /** The verdict on one file: what it holds, or its first fault. */
   record Report(String file, boolean ok, String message, List<String> warnings) {}
 
@@ -141,6 +146,7 @@ final class CheckCommand implements Callable<Integer> {
     long now = config.clock().now();
     config.federation().parties().stream()
         .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
+        .limit(ISLANDS_TRIED)
         .flatMapToLong(
             party ->
                 routes.arrival(self, party.name(), now).stream()
@@ -156,6 +162,19 @@ final class CheckCommand implements Callable<Integer> {
                 warnings.add(
                     "the plan has a short link, yet a host's first try for a new name gets only a ticket. To answer it, set wait_for_reply_s = "
                         + seconds));
+  }
+
+  /** A config may be checked on another machine, and by another user, than will run it. */
+  private static void warnOfXdp(String name, GatewayConfig gateway, List<String> warnings) {
+    warnings.add("xdp_interface needs " + XdpPort.NEEDS);
+    warnings.add(
+        "xdp_interface takes UDP queries from %s round the host's firewall; only lookup_networks limits who may ask"
+            .formatted(name));
+    try {
+      XdpPort.check(name, gateway.dns());
+    } catch (IOException e) {
+      warnings.add("xdp_interface would stop the gateway from starting here: " + e.getMessage());
+    }
   }
 
   private static String node(NodeConfig config, List<String> warnings) {
@@ -176,6 +195,7 @@ final class CheckCommand implements Callable<Integer> {
               if (gateway.waitForReply().isZero()) {
                 suggestWait(config, warnings);
               }
+              gateway.xdpInterface().ifPresent(name -> warnOfXdp(name, gateway, warnings));
               return "gateway %s of %s, with %s"
                   .formatted(
                       config.node(),

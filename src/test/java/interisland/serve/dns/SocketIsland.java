@@ -38,6 +38,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -97,7 +98,12 @@ final class SocketIsland implements AutoCloseable {
       answerer = new RequestDispatcher(fence, loop, access, held, exchange, () -> 0, _ -> {});
       server =
           DnsServer.start(
-              new InetSocketAddress(listen, ports.next().getPort()), 2, answerer, port, limits);
+              new InetSocketAddress(listen, ports.next().getPort()),
+              2,
+              Optional.empty(),
+              answerer,
+              port,
+              limits);
     }
 
     InetSocketAddress address() {
@@ -135,7 +141,8 @@ final class SocketIsland implements AutoCloseable {
         List.of(new Claim(EARTH, "earth", true), new Claim(Name.of("luna."), "luna", false)));
     for (Node node : nodes) {
       node.fence.publish(new View(serial, voters, zones.snapshot()));
-      node.fence.join(new byte[32], "earth 1");
+      node.fence.useSecret(new byte[32]);
+      node.fence.join("earth 1");
     }
     while (!nodes.stream().allMatch(node -> node.fence.mayAnswer())) {
       Thread.sleep(1);
