@@ -26,7 +26,9 @@ import interisland.node.convert.ProgramQuestion.Program;
 import interisland.node.gateway.Gateway;
 import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
+import interisland.serve.http.ApiServer;
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
@@ -95,6 +97,7 @@ public final class GatewayProcess {
                 Curves.REAL),
             CheckpointPolicy.DEFAULT);
     question.speakFor(() -> gateway.cluster().status().identity());
+    gateway.heldMisses().waitFor(own.waitForReply());
     gateway.start();
     Thread.ofPlatform().name("question").daemon().start(() -> settle(question, config));
     SettingsWatch settings =
@@ -111,10 +114,12 @@ public final class GatewayProcess {
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
+    // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
+    ServerSocketChannel httpSocket = ApiServer.listen(own.http());
     try (var _ =
             DnsServer.start(
                 own.dns(), own.workers(), own.xdpInterface(), gateway.answerer(), fencePort);
-        var _ = Api.serve(gateway, own, health)) {
+        var tlsPorts = new TlsPorts(gateway, own, fencePort, httpSocket, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",
           config.node(),
@@ -139,6 +144,9 @@ public final class GatewayProcess {
                 wire.capSpare(next.spareShare());
                 settings.use(next);
                 neighbours.use(next.neighbours());
+                gateway.heldMisses().waitFor(changed.waitForReply());
+                // It goes last, so that a bad certificate keeps no token from being revoked.
+                tlsPorts.renew(changed);
               });
       while (true) {
         Thread.sleep(ConfigWatch.PAUSE);
