@@ -308,13 +308,13 @@ public final class Fence implements Views {
     step();
   }
 
-  @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
   private void beatOn() {
     beat();
     boolean alone = register.offer() != null && register.peers().isEmpty();
     loop.soon(alone ? LONE_BEAT_MS : BEAT_MS, this::beatOn);
   }
 
+  @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
   private void beat() {
     if (!register.counts()) {
       return;
