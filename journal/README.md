@@ -18,6 +18,10 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
+| [waiting-for-replies](waiting-for-replies.md) | holding a miss on a short link |
+| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, and transfers without a key |
+| [diagnosis](diagnosis.md) | explaining a lookup, the orders' history, and a health that tells the truth |
+| [refresh-by-use](refresh-by-use.md) | what outside names cost, pacing, moved aliases and a second address |
 | [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates
@@ -551,7 +555,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | fixed by [deeds](deeds.md) | [notes](bugs/restored_old_origin_shows_older_serial.md) |
-| `relay-wiped-before-its-report` | fixed | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
+| `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
 | `unsound-copy-stalls-feed` | open | [notes](checking-ceilings-and-bases.md#the-stall) |
 | `restore_before_primary_add_lowers_serial` | fixed | [notes](checking-ceilings-and-bases.md#a-primary-that-the-backup-does-not-know) |

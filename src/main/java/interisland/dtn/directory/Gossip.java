@@ -15,17 +15,20 @@ import interisland.federation.Party;
 import interisland.federation.plan.Routes;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,8 @@ final class Gossip {
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
 
+  private static final int MAX_LOOKS = 128;
+
   /** So much of the log may go to a neighbour that is not known to be listening. */
   private static final int UNASKED_BYTES = 4096;
 
@@ -72,6 +77,12 @@ final class Gossip {
   private long life;
   private @Nullable Topology indexed;
   private SortedSet<String> neighbours = new TreeSet<>();
+
+  /** The neighbours that lack some of our log, while that ends at {@link #behindAt}. */
+  private NavigableSet<String> behind = new TreeSet<>();
+
+  private long behindAt = GossipState.NOTHING;
+  private String lookedAt = "";
 
   /**
    * Loads what the store has.
@@ -141,26 +152,44 @@ final class Gossip {
 
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
-    return neighbours().stream().filter(name -> isBehind(peer(name))).toList();
+    return List.copyOf(behind());
+  }
+
+  private NavigableSet<String> behind() {
+    SortedSet<String> all = neighbours();
+    if (behindAt != federationState.log.end()) {
+      behindAt = federationState.log.end();
+      behind =
+          all.stream()
+              .filter(name -> isBehind(peer(name)))
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return behind;
   }
 
   private boolean isBehind(GossipState peer) {
     return peer.has() < federationState.log.end();
   }
 
-  /** The parties that {@link #send} should be called for now. */
+  /** Parties that {@link #send} should be called for now. Many are looked at in turns. */
   List<String> due(MissionClock clock) {
-    Stream<String> unaware = isAnnouncing() ? unawareOfKeys().stream() : Stream.empty();
-    return Stream.concat(neighboursBehind().stream(), unaware)
-        .distinct()
-        .filter(
-            name ->
-                federationState.topology().knows(name)
-                    && isDue(peer(name), clock)
-                    && !isOutOfReach(name)
-                    && notices.canReach(name))
-        .limit(MAX_DUE)
-        .toList();
+    NavigableSet<String> waiting = behind();
+    if (isAnnouncing()) {
+      waiting = new TreeSet<>(waiting);
+      waiting.addAll(unawareOfKeys());
+    }
+    List<String> due = new ArrayList<>();
+    for (int left = Math.min(MAX_LOOKS, waiting.size()); left > 0 && due.size() < MAX_DUE; left--) {
+      String name = Objects.requireNonNullElse(waiting.higher(lookedAt), waiting.first());
+      lookedAt = name;
+      if (!isOutOfReach(name)
+          && isDue(peer(name), clock)
+          && federationState.topology().knows(name)
+          && notices.canReach(name)) {
+        due.add(name);
+      }
+    }
+    return due;
   }
 
   private boolean isOutOfReach(String party) {
@@ -351,6 +380,7 @@ final class Gossip {
     Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
       indexed = topology;
+      behindAt = GossipState.NOTHING;
       neighbours = new TreeSet<>();
       Set<String> seen = new HashSet<>(List.of(federationState.self));
       for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
@@ -396,6 +426,11 @@ final class Gossip {
   }
 
   private void save(GossipState peer) {
+    if (isBehind(peer) && neighbours.contains(peer.name)) {
+      behind.add(peer.name);
+    } else {
+      behind.remove(peer.name);
+    }
     peers.put(peer.name, peer);
     federationState.store.put(
         Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));

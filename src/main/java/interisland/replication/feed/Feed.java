@@ -461,14 +461,6 @@ final class Feed {
     carriedHeads.flush();
     seals.flush();
     copies.flush();
-    subscribers.forEach(
-        (island, subscriber) -> {
-          context
-              .store()
-              .put(
-                  FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(),
-                  Cbor.encode(subscriber.state));
-          subscriber.cursors.flush();
-        });
+    subscribers.values().forEach(subscriber -> subscriber.flush(context.store(), origin));
   }
 }
