@@ -13,6 +13,7 @@ import interisland.cluster.log.Member;
 import interisland.cluster.peer.Lanes;
 import interisland.cluster.peer.TlsNetwork;
 import interisland.dtn.link.UdpConvergenceLayer;
+import interisland.dtn.tcp.TcpConvergenceLayer;
 import interisland.external.xfr.SocketDialer;
 import interisland.federation.trust.Curves;
 import interisland.node.admin.HealthWatch;
@@ -63,6 +64,8 @@ public final class GatewayProcess {
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
     Loop linkLoop = urgentLoop("link");
+    var tcp = new TcpConvergenceLayer(wire, config.party().number(), linkLoop, alarms);
+    tcp.use(config.tcp().neighbours());
     Member self =
         own.members().stream()
             .filter(member -> member.name().equals(config.node()))
@@ -88,7 +91,7 @@ public final class GatewayProcess {
                 urgentLoop("fence"),
                 fencePort,
                 linkLoop,
-                wire,
+                tcp,
                 new ThreadLoop("exchange"),
                 urgentLoop("tickets"),
                 lanes.forJournals(),
@@ -113,6 +116,7 @@ public final class GatewayProcess {
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
+    tcp.start(config.tcp().listeners(), gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);
     // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
     ServerSocketChannel httpSocket = ApiServer.listen(own.http());
@@ -143,6 +147,7 @@ public final class GatewayProcess {
                 own.access().use(changed.access());
                 wire.capSpare(next.spareShare());
                 settings.use(next);
+                tcp.use(next.tcp().neighbours());
                 neighbours.use(next.neighbours());
                 gateway.heldMisses().waitFor(changed.waitForReply());
                 // It goes last, so that a bad certificate keeps no token from being revoked.

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Station implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Station.class);
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
-  private static final int MAX_DATAGRAM_BYTES = 2048;
+  private static final int MAX_DATAGRAM_BYTES = 65_535;
 
   private final DatagramChannel channel;
   private final InetSocketAddress neighbour;

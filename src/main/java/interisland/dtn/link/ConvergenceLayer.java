@@ -2,10 +2,21 @@ package interisland.dtn.link;
 
 import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
+import java.util.List;
+import java.util.function.Function;
 
-/** Carries datagrams to neighbouring parties, or loses them. The link loop calls it. */
+/** Carries bundles to neighbouring parties, or loses them. The link loop calls it. */
 @FunctionalInterface
 public interface ConvergenceLayer {
+  /** What takes bundles to a party just now. */
+  enum Carrier {
+    DATAGRAMS,
+    CONNECTED,
+    /** A connection that has yet to carry what it was given a while ago. */
+    BEHIND,
+    DISCONNECTED
+  }
+
   /** Never blocks. */
   void send(String party, byte[] datagram);
 
@@ -21,6 +32,18 @@ public interface ConvergenceLayer {
   default double spareShare() {
     return 1;
   }
+
+  default Carrier carrier(String party) {
+    return Carrier.DATAGRAMS;
+  }
+
+  /** The largest bundle that a connection to that party takes, or 0 if there is none. */
+  default int largestBundle(String party) {
+    return 0;
+  }
+
+  /** Takes the maker of the bundles that show a party who has dialled it. Any thread may call. */
+  default void greetWith(Function<String, List<byte[]>> bundles) {}
 
   /** Whether a datagram is spare repair, for those who count a link's bytes. */
   static boolean isSpare(byte[] datagram) {

@@ -7,6 +7,7 @@ import interisland.federation.plan.Leg;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,9 @@ sealed interface Frame {
   /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
   record News(List<Outage> outages) implements Frame {}
 
+  /** Several packets of one urgency, each as a {@link Source} or {@link Once}. */
+  record Batch(List<Frame> frames) implements Frame {}
+
   /** Asks for the {@link News} again. */
   record Query() implements Frame {}
 
@@ -104,6 +108,7 @@ sealed interface Frame {
     return switch (this) {
       case Source source -> Packet.read(source.packet()).priority() < Packet.BULK_PRIORITY;
       case Once once -> once.source().isUrgent();
+      case Batch batch -> batch.frames().getFirst().isUrgent();
       default -> true;
     };
   }
@@ -141,6 +146,10 @@ sealed interface Frame {
       case Invitation _ -> out.u8(HEAD | 8);
       case News news -> write(news.outages(), out.u8(HEAD | 5));
       case Query _ -> out.u8(HEAD | 6);
+      case Batch batch -> {
+        out.u8(HEAD | 13);
+        batch.frames().forEach(each -> out.sized(each.toBytes()));
+      }
     }
     return out.toBytes();
   }
@@ -190,8 +199,21 @@ sealed interface Frame {
       case 8 -> new Invitation();
       case 9 -> new Lone(source(in));
       case 10 -> new Once(source(in));
+      case 13 -> batch(in);
       default -> null;
     };
+  }
+
+  private static Batch batch(ByteReader in) {
+    List<Frame> frames = new ArrayList<>();
+    do {
+      byte[] bytes = in.sized();
+      if (new ByteReader(bytes).u8() == (HEAD | 13)) {
+        throw new MalformedException("a batch holds another");
+      }
+      Optional.ofNullable(read(bytes)).ifPresent(frames::add);
+    } while (in.remaining() > 0);
+    return new Batch(frames);
   }
 
   private static Source source(ByteReader in) {

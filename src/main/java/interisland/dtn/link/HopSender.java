@@ -150,6 +150,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
+    queue.watchConnection(timing, now, this::setSilent);
     queue.prepare(sessions.values(), silent, timing, now);
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();

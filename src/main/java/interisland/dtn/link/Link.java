@@ -6,6 +6,7 @@ import interisland.base.health.Alarms;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
@@ -72,6 +73,9 @@ public final class Link {
 
   private static final long MAX_SILENT_REST_MS = 15_000;
 
+  /** How much longer a TCP header usually is. */
+  private static final int TCP_OVER_UDP_BYTES = 24;
+
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
@@ -102,6 +106,7 @@ public final class Link {
 
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
+  private final Map<String, Batcher> batchers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
@@ -122,6 +127,7 @@ public final class Link {
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
+    node.wire().greetWith(this::greeting);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
 
@@ -172,6 +178,7 @@ public final class Link {
         .execute(
             () -> {
               leading = false;
+              batchers.clear();
               neighbours
                   .values()
                   .forEach(neighbour -> neighbour.sender = newSender(neighbour.name));
@@ -322,6 +329,7 @@ public final class Link {
     return frame instanceof Frame.Source
         || frame instanceof Frame.Lone
         || frame instanceof Frame.Once
+        || frame instanceof Frame.Batch
         || frame instanceof Frame.Repair
         || frame instanceof Frame.Spare;
   }
@@ -417,6 +425,12 @@ public final class Link {
   /** Returns whether anything can be sent to the neighbour. */
   private boolean prepare(Neighbour neighbour, long now) {
     untidy.add(neighbour);
+    neighbour
+        .timing
+        .window(now)
+        .map(Window::to)
+        .map(node.wire()::carrier)
+        .ifPresent(neighbour.timing::setCarrier);
     List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
       neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
@@ -444,8 +458,11 @@ public final class Link {
   /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
   private long sendOne(Neighbour neighbour, long now) {
     Window window = neighbour.timing.window(now).orElse(null);
-    if (window == null) {
+    Optional.ofNullable(batchers.get(neighbour.name)).ifPresent(batch -> batch.flushIfOld(now));
+    if (window == null || neighbour.timing.carrier() == Carrier.DISCONNECTED) {
       return POLL_MS;
+    } else if (neighbour.timing.carrier() == Carrier.BEHIND) {
+      return BUSY_POLL_MS;
     }
     double speed = node.clock().speed();
     Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
@@ -458,6 +475,13 @@ public final class Link {
       double repairIn = neighbour.sender.waitMs(window, neighbour.timing);
       return pollMs(Math.min(repairIn, neighbour.receiver.waitMs(now)));
     }
+    if (neighbour.timing.carrier() == Carrier.CONNECTED
+        && Batcher.size(frame) > 0
+        && !neighbour.sender.isSilent()) {
+      pacer.sent(window, Batcher.size(frame) + TCP_OVER_UDP_BYTES);
+      addToBatch(neighbour, frame, window.to(), now);
+      return 0;
+    }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
       pacer.sent(window, datagram.length);
       if (isData(frame)) {
@@ -467,6 +491,28 @@ public final class Link {
       }
     }
     return 0;
+  }
+
+  private void addToBatch(Neighbour neighbour, Frame frame, String to, long now) {
+    Batcher batcher =
+        batchers.computeIfAbsent(
+            neighbour.name, _ -> new Batcher((party, batch) -> sendBatch(neighbour, party, batch)));
+    neighbour.timing.agents(now).given(Batcher.size(frame), now);
+    batcher.add(frame, to, node.wire().largestBundle(to), now);
+    if (neighbour.sender.queued() == 0) {
+      batcher.flush();
+    }
+  }
+
+  private void sendBatch(Neighbour neighbour, String to, Frame batch) {
+    Keyring voice = neighbour.voices(topology.keyring(), batch).getFirst();
+    node.wire().send(to, bundle(neighbour, voice, batch, node.clock().now()));
+  }
+
+  private List<byte[]> greeting(String party) {
+    return topology.knows(party)
+        ? datagrams(neighbour(party), new Frame.Probe(false), node.clock().now())
+        : List.of();
   }
 
   /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
@@ -484,16 +530,19 @@ public final class Link {
   private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
-      byte[] datagram = envelopes.wrap(topology, voice, neighbour.name, frame, now);
-      AgentQueue agents = neighbour.timing.agents(now);
-      if (agents.hasAgents() && frame.isUrgent()) {
-        datagram = Bundle.decode(datagram).expedited().encode();
-      }
-      agents.given(datagram.length, now);
-      neighbour.sent(frame, datagram.length);
-      datagrams.add(datagram);
+      datagrams.add(bundle(neighbour, voice, frame, now));
+      neighbour.timing.agents(now).given(datagrams.getLast().length, now);
     }
     return datagrams;
+  }
+
+  private byte[] bundle(Neighbour neighbour, Keyring voice, Frame frame, long now) {
+    byte[] bundle = envelopes.wrap(topology, voice, neighbour.name, frame, now);
+    if (neighbour.timing.agents(now).hasAgents() && frame.isUrgent()) {
+      bundle = Bundle.decode(bundle).expedited().encode();
+    }
+    neighbour.sent(frame, bundle.length);
+    return bundle;
   }
 
   /** The real time to let pass for something that falls due after so much mission time. */

@@ -56,6 +56,7 @@ final class Neighbour {
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
       case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
       case Frame.News news -> outages.heard(name, news.outages());
+      case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
     }
   }

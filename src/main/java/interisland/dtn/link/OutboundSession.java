@@ -280,6 +280,11 @@ final class OutboundSession {
         window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
   }
 
+  /** The latest symbols are known to be still in a queue. */
+  void stillQueued(long now) {
+    frontMovedAt = now;
+  }
+
   Stream<Flight> flights() {
     return flights.values().stream();
   }

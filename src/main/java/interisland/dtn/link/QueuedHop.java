@@ -1,6 +1,9 @@
 package interisland.dtn.link;
 
+import interisland.dtn.link.ConvergenceLayer.Carrier;
 import java.util.Collection;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * Says when a packet may leave on a hop that {@link Timing#isQueued queues} bundles, and does not
@@ -22,10 +25,27 @@ final class QueuedHop {
 
   private static final long MAX_PROBE_PAUSE_MS = 300_000;
 
+  private static final long RECONNECT_REAL_MS = 5000;
+
+  private OptionalLong disconnectedAt = OptionalLong.empty();
   private int allowance;
   private boolean silent;
   private boolean counted;
   private long silentSince;
+
+  /** A neighbour is silent while a contact finds no connection to it, though nothing is overdue. */
+  void watchConnection(Timing timing, long now, Consumer<Boolean> setSilent) {
+    if (timing.carrier() != Carrier.DISCONNECTED) {
+      disconnectedAt.ifPresent(_ -> setSilent.accept(false));
+      disconnectedAt = OptionalLong.empty();
+    } else if (timing.window(now).filter(window -> window.isOpen(now)).isPresent()) {
+      long since = disconnectedAt.orElse(now);
+      disconnectedAt = OptionalLong.of(since);
+      if (Math.abs(now - since) > timing.clock().during(RECONNECT_REAL_MS)) {
+        setSilent.accept(true);
+      }
+    }
+  }
 
   /** Starts a tick. */
   void prepare(Collection<OutboundSession> sessions, boolean isSilent, Timing timing, long now) {
@@ -34,6 +54,9 @@ final class QueuedHop {
       allowance = PACKETS_IN_SILENCE;
     }
     silent = isSilent;
+    if (timing.carrier() == Carrier.BEHIND) {
+      sessions.forEach(session -> session.stillQueued(now));
+    }
     AgentQueue agents = timing.agents(now);
     if (!agents.hasAgents()) {
       return;

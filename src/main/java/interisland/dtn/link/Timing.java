@@ -1,6 +1,7 @@
 package interisland.dtn.link;
 
 import interisland.base.time.MissionClock;
+import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.federation.plan.Plan;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
@@ -42,6 +43,7 @@ final class Timing {
   private Optional<Window> window = Optional.empty();
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
+  private Carrier carrier = Carrier.DATAGRAMS;
 
   /** The least that a deep backlog has, or -1 if that is not worked out for this window. */
   private long deepBytes = -1;
@@ -76,7 +78,16 @@ final class Timing {
 
   /** Whether the last {@link #window}'s bundles are queued on their way, and so get no repair. */
   boolean isQueued() {
-    return agents.hasAgents();
+    return agents.hasAgents() || carrier != Carrier.DATAGRAMS;
+  }
+
+  /** What takes bundles over the first link, as the link last found it. */
+  Carrier carrier() {
+    return carrier;
+  }
+
+  void setCarrier(Carrier found) {
+    carrier = found;
   }
 
   /** Twice the time that the last {@link #window}'s datagrams travel. */

@@ -34,8 +34,11 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private static final Logger LOG = LoggerFactory.getLogger(UdpConvergenceLayer.class);
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
 
-  /** An agent may have added blocks to a bundle; anything longer is not ours. */
-  private static final int MAX_DATAGRAM_BYTES = 2048;
+  /** An agent may pass on a large bundle that reached it over TCP. */
+  private static final int MAX_DATAGRAM_BYTES = 65_535;
+
+  /** A longer datagram counts as several of those that wait. */
+  private static final int USUAL_BYTES = 2048;
 
   /** Datagrams that wait for the link loop. More are lost, as in a full socket. */
   private static final int MAX_WAITING = 8192;
@@ -167,10 +170,11 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
         LockSupport.parkNanos(gathering.pauseAfter(asked, System.nanoTime()));
         byte[] datagram = new byte[buffer.flip().remaining()];
         buffer.get(datagram);
-        if (waiting.tryAcquire()) {
+        int places = 1 + datagram.length / USUAL_BYTES;
+        if (waiting.tryAcquire(places)) {
           loop.execute(
               () -> {
-                waiting.release();
+                waiting.release(places);
                 link.apply(datagram).ifPresent(party -> heard(party, from));
               });
         }

@@ -5,6 +5,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Refusal;
+import interisland.dtn.tcp.TcpAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -98,6 +99,11 @@ public final class ConfigWatch {
     values.put("node", config.node());
     values.put("data", config.data());
     values.put("link", config.link());
+    for (TcpAddress.Protocol protocol : TcpAddress.Protocol.values()) {
+      values.put(
+          "link_" + protocol.label(),
+          config.tcp().listeners().stream().filter(each -> each.protocol() == protocol).toList());
+    }
     values.put("http", config.http());
     values.put("lab_clock", config.clock().getClass());
     config

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.time.LabClock;
 import interisland.base.time.MissionClock;
 import interisland.base.time.SystemClock;
+import interisland.dtn.tcp.TcpLinks;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -14,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,8 +27,8 @@ import java.util.function.Function;
  * @param sources this file, those two, and for a gateway the plans that the federation file names
  * @param data the folder of its state, which may not exist yet
  * @param link where it listens for bundles
- * @param neighbours for each party that it has contacts with, its addresses, of which one at a time
- *     is sent to
+ * @param neighbours for each party that it reaches by UDP, its addresses, of which one at a time is
+ *     sent to
  * @param spareShare the most of a contact's rate that spare repair may take
  * @param http where it serves HTTP, which a relay need not do
  * @param partyKeys the party's private keys, oldest first
@@ -42,6 +42,7 @@ public record NodeConfig(
     Path data,
     InetSocketAddress link,
     Map<String, List<InetSocketAddress>> neighbours,
+    TcpLinks tcp,
     double spareShare,
     Optional<InetSocketAddress> http,
     Federation federation,
@@ -94,6 +95,7 @@ public record NodeConfig(
       // A relay acts on what it reads, and a plan that is half written may be a valid one.
       sources.addAll(contents.plans());
     }
+    LinkAddresses addresses = LinkAddresses.read(top);
     return new NodeConfig(
         top.file().toAbsolutePath(),
         List.copyOf(sources),
@@ -101,23 +103,14 @@ public record NodeConfig(
         node,
         top.key("data").path(),
         top.key("link").address(),
-        neighbours(top),
+        addresses.udp(),
+        addresses.tcp(),
         top.optional("spare_share").map(value -> value.number(0, 1)).orElse(1.0),
         top.optional("http").map(Section.Value::address),
         federation,
         secrets.partyKeys(),
         top.optional("lab_clock").map(NodeConfig::labClock).orElse(new SystemClock()),
         gateway);
-  }
-
-  /** Names are not checked against the file's parties, as the log may have added more since. */
-  private static Map<String, List<InetSocketAddress>> neighbours(Section top) {
-    Map<String, List<InetSocketAddress>> neighbours = new TreeMap<>();
-    top.entries(
-            "neighbours",
-            entry -> Map.entry(Labels.ofEntry(entry), entry.list(Section.Value::address)))
-        .forEach(entry -> neighbours.put(entry.getKey(), entry.getValue()));
-    return Collections.unmodifiableMap(neighbours);
   }
 
   private static MissionClock labClock(Section.Value value) {
@@ -135,6 +128,7 @@ public record NodeConfig(
         .map(Contact::to)
         .distinct()
         .filter(name -> neighbours.getOrDefault(name, List.of()).isEmpty())
+        .filter(name -> !tcp.neighbours().containsKey(name))
         .toList();
   }
 

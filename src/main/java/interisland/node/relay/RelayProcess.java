@@ -13,6 +13,7 @@ import interisland.dns.access.Access;
 import interisland.dtn.directory.RelayDirectory;
 import interisland.dtn.link.Link;
 import interisland.dtn.link.UdpConvergenceLayer;
+import interisland.dtn.tcp.TcpConvergenceLayer;
 import interisland.federation.trust.Curves;
 import interisland.node.config.Addresses;
 import interisland.node.config.ConfigWatch;
@@ -62,7 +63,9 @@ public final class RelayProcess {
     FormatMark.ensure(disk);
     Store store = disk.open(config.data().resolve("store"));
     ThreadLoop loop = new ThreadLoop("link");
-    var node = new Link.Surroundings(loop, config.clock(), new SecureRandom(), alarms, wire);
+    var tcp = new TcpConvergenceLayer(wire, config.party().number(), loop, alarms);
+    tcp.use(config.tcp().neighbours());
+    var node = new Link.Surroundings(loop, config.clock(), new SecureRandom(), alarms, tcp);
     var directory =
         new RelayDirectory(
             config.party().name(),
@@ -76,6 +79,7 @@ public final class RelayProcess {
                 () -> Relay.informed(directory, store, () -> diskNearlyFull, node), loop)
             .join();
     wire.start(loop, relay.link()::receive);
+    tcp.start(config.tcp().listeners(), relay.link()::receive);
     RelayReport report = new RelayReport(config.party().name(), relay, directory, node);
     if (config.http().isPresent()) {
       // It serves until the process ends.
@@ -96,6 +100,7 @@ public final class RelayProcess {
                     loop,
                     () -> {
                       wire.use(next.neighbours());
+                      tcp.use(next.tcp().neighbours());
                       wire.capSpare(next.spareShare());
                       directory.take(next.federation(), next.partyKeys());
                     }));

@@ -1,6 +1,5 @@
 package interisland.dtn.bundle;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -24,19 +23,11 @@ class TsharkIT {
         bundles.stream()
             .map(bundle -> "000000 " + HexFormat.ofDelimiter(" ").formatHex(bundle.encode()))
             .toList());
-    run("text2pcap -q -u 4556,4556 in.txt out.pcapng");
-    assertThat(run("tshark -r out.pcapng -T fields -e bpv7.primary.dst_uri -e bpv7.crc_status"))
+    Wireshark.run(folder, "text2pcap -q -u 4556,4556 in.txt out.pcapng");
+    assertThat(
+            Wireshark.run(
+                folder,
+                "tshark -r out.pcapng -T fields -e bpv7.primary.dst_uri -e bpv7.crc_status"))
         .containsExactly("ipn:300.1\t1,1", "ipn:300.1\t1,1", "ipn:300.1\t1,1");
-  }
-
-  private List<String> run(String command) throws Exception {
-    Process process =
-        new ProcessBuilder(command.split(" "))
-            .directory(folder.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    List<String> lines = process.inputReader(UTF_8).lines().toList();
-    assertThat(process.waitFor()).as(command).isZero();
-    return lines;
   }
 }

@@ -103,7 +103,7 @@ class CodeTest {
           case Frame.Repair repair -> inbound.repair(repair, 0);
           case Frame.Spare spare -> inbound.spare(spare, 0, 0);
           case Frame.Report report -> Ranges.read(report.kept());
-          case Frame.Probe _, Frame.Invitation _, Frame.News _, Frame.Query _ ->
+          case Frame.Probe _, Frame.Invitation _, Frame.News _, Frame.Query _, Frame.Batch _ ->
               inbound.report(0, false);
         }
       } catch (MalformedException e) {

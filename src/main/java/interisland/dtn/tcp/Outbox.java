@@ -1,0 +1,108 @@
+package interisland.dtn.tcp;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What one connection has yet to write, and the bundles that its peer has yet to take. */
+final class Outbox {
+  /** The number of a message that belongs to no bundle. */
+  static final long NO_TRANSFER = -1;
+
+  /** A peer that sends and never reads would otherwise fill the heap with acknowledgements. */
+  private static final int MAX_CONTROL = 65_536;
+
+  record Message(long transfer, byte[] bytes) {}
+
+  private final Deque<Message> control = new ArrayDeque<>();
+  private final Deque<Message> data = new ArrayDeque<>();
+
+  /** When each unfinished transfer was offered, in nanoseconds. */
+  private final SequencedMap<Long, Long> offeredAt = new LinkedHashMap<>();
+
+  private long transfers;
+  private long movedAt;
+  private boolean closed;
+
+  /** Numbers a transfer, and queues the messages that the function makes for that number. */
+  synchronized void offer(LongFunction<List<byte[]>> messages) {
+    long transfer = transfers++;
+    if (offeredAt.isEmpty()) {
+      moved();
+    }
+    offeredAt.put(transfer, System.nanoTime());
+    messages.apply(transfer).forEach(bytes -> data.add(new Message(transfer, bytes)));
+    notifyAll();
+  }
+
+  /** Queues a message ahead of all bundles. */
+  synchronized void control(byte[] message) throws IOException {
+    if (control.size() == MAX_CONTROL) {
+      throw new IOException("the peer reads nothing");
+    }
+    control.add(new Message(NO_TRANSFER, message));
+    notifyAll();
+  }
+
+  /** The next message, or null if none comes in this time or the outbox is closed and empty. */
+  synchronized @Nullable Message take(Duration patience) throws InterruptedException {
+    long until = System.nanoTime() + patience.toNanos();
+    while (control.isEmpty() && data.isEmpty() && !closed && until - System.nanoTime() > 0) {
+      wait(1 + Math.max(0, until - System.nanoTime()) / 1_000_000);
+    }
+    return control.isEmpty() ? data.poll() : control.remove();
+  }
+
+  /** The peer has taken a part of a bundle. */
+  synchronized void moved() {
+    movedAt = System.nanoTime();
+  }
+
+  /** The peer has taken a whole bundle. */
+  synchronized void finish(long transfer) {
+    if (offeredAt.remove(transfer) != null) {
+      moved();
+    }
+  }
+
+  /** The peer wants no more of a bundle. */
+  synchronized void abandon(long transfer) {
+    data.removeIf(message -> message.transfer == transfer);
+    finish(transfer);
+  }
+
+  /** Drops the bundles, and leaves the other messages to be written. */
+  synchronized void close() {
+    closed = true;
+    data.clear();
+    notifyAll();
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  synchronized int unfinished() {
+    return offeredAt.size();
+  }
+
+  /** How long the oldest unfinished bundle has waited. */
+  synchronized Duration longestWait() {
+    return offeredAt.isEmpty() ? Duration.ZERO : since(offeredAt.sequencedValues().getFirst());
+  }
+
+  /** How long bundles have waited with no part of any taken. */
+  synchronized Duration standstill() {
+    return offeredAt.isEmpty() ? Duration.ZERO : since(movedAt);
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
+  }
+}

@@ -1,0 +1,144 @@
+package interisland.dtn.tcp;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection that carries bundles. The thread that {@link #run runs} it reads, and a second
+ * one writes. Any thread may send and close.
+ */
+abstract sealed class Session permits StcpSession, TcpclSession {
+  /** Our largest bundle, with ample room for the blocks that agents add. */
+  static final int MAX_BUNDLE_BYTES = 128 << 10;
+
+  static final Duration KEEPALIVE = Duration.ofSeconds(60);
+
+  /** A handshake or a bundle that stands still for so long ends the session. */
+  private static final Duration STANDSTILL = Duration.ofSeconds(30);
+
+  private static final Duration LAST_WORDS = Duration.ofSeconds(1);
+  private static final Duration QUEUE = Duration.ofSeconds(1);
+  private static final int MAX_UNFINISHED = 256;
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  final Outbox outbox = new Outbox();
+  final Socket socket;
+  private volatile Duration handshake = Duration.ZERO;
+
+  Session(Socket socket) {
+    this.socket = socket;
+  }
+
+  /** Returns once bundles may be sent. */
+  abstract void begin(DataInputStream in) throws IOException;
+
+  /** Reads until the peer ends the session. */
+  abstract void read(DataInputStream in, Consumer<byte[]> bundles) throws IOException;
+
+  abstract List<byte[]> messages(long transfer, byte[] bundle);
+
+  abstract void written(long transfer);
+
+  /** What is written after a {@link #keepalivePause} with nothing else. It may be empty. */
+  abstract byte[] keepalive();
+
+  abstract Duration keepalivePause();
+
+  /** The largest bundle that the peer takes. */
+  abstract int largestBundle();
+
+  /** Whether the peer says that it is this node, and takes bundles here. Nothing proves it. */
+  abstract boolean claimsToBe(long node);
+
+  /** Serves a connected socket until the session ends, and then closes it. */
+  final void run(Runnable begun, Consumer<byte[]> bundles)
+      throws IOException, InterruptedException {
+    Thread writer = Thread.ofVirtual().name("link-tcp-writer").unstarted(this::write);
+    try (socket) {
+      socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
+      socket.setSoTimeout((int) STANDSTILL.toMillis());
+      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      long start = System.nanoTime();
+      begin(in);
+      handshake = Duration.ofNanos(System.nanoTime() - start);
+      writer.start();
+      try {
+        begun.run();
+        read(in, bundles);
+      } finally {
+        outbox.close();
+        var _ = writer.join(LAST_WORDS);
+      }
+    }
+  }
+
+  /** Never blocks. A bundle that cannot be queued is lost. */
+  final void send(byte[] bundle) {
+    if (isOpen() && bundle.length <= largestBundle() && outbox.unfinished() < 2 * MAX_UNFINISHED) {
+      outbox.offer(transfer -> messages(transfer, bundle));
+    }
+  }
+
+  final boolean isOpen() {
+    return !outbox.isClosed() && !socket.isClosed();
+  }
+
+  /** Whether the connection carries less than it is given. */
+  final boolean isBehind() {
+    return outbox.unfinished() >= MAX_UNFINISHED
+        || outbox.longestWait().compareTo(QUEUE.plus(handshake)) > 0;
+  }
+
+  final void closeIfStalled() {
+    if (outbox.standstill().compareTo(STANDSTILL) > 0) {
+      close();
+    }
+  }
+
+  final void close() {
+    outbox.close();
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOG.debug("closing a connection failed", e);
+    }
+  }
+
+  /** Reads so many bytes, if that is within a limit. */
+  static byte[] bytes(DataInputStream in, long length, int limit) throws IOException {
+    if (length < 0 || length > limit) {
+      throw new ProtocolException("it sends " + Long.toUnsignedString(length) + " bytes at once");
+    }
+    byte[] bytes = new byte[(int) length];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  private void write() {
+    try {
+      while (true) {
+        Outbox.Message message = outbox.take(keepalivePause());
+        if (message != null) {
+          socket.getOutputStream().write(message.bytes());
+          written(message.transfer());
+        } else if (outbox.isClosed()) {
+          return;
+        } else {
+          socket.getOutputStream().write(keepalive());
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("writing to a connection failed", e);
+      close();
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package interisland.dtn.tcp;
+
+import interisland.base.health.AlarmKind;
+import interisland.base.health.Alarms;
+import interisland.base.time.Loop;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.ConvergenceLayer;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/**
+ * Carries bundles over TCP to the neighbours that a config names for it, and leaves the others to
+ * another layer.
+ *
+ * <p>A node keeps a session to every address of a neighbour, so that whichever gateways lead have
+ * one. A session that the neighbour has dialled is used for sending only once an authentic bundle
+ * of that neighbour has come by it. The link loop owns this layer. See journal/tcp.md.
+ */
+public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseable {
+  /** Of the connections that have brought no authentic bundle, only the latest are kept. */
+  static final int MAX_STRANGERS = 256;
+
+  /** A neighbour has few gateways, but a recorded bundle of its can be sent by anyone. */
+  private static final int MAX_SESSIONS_A_PARTY = 16;
+
+  /** Bundles that wait for the link loop. The connections then wait too. */
+  private static final int MAX_WAITING = 128;
+
+  private static final int FAILURES_FOR_ALARM = 4;
+  private static final long FIRST_GREETING_MS = 1000;
+  private static final long LAST_GREETING_MS = 60_000;
+
+  /** A neighbour. The first of its sessions carries the data. */
+  private static final class Peer {
+    final List<TcpAddress> addresses;
+    final List<Thread> diallers = new ArrayList<>();
+    final List<Session> sessions = new ArrayList<>();
+    int failures;
+
+    Peer(List<TcpAddress> addresses) {
+      this.addresses = addresses;
+    }
+  }
+
+  private final ConvergenceLayer datagrams;
+  private final Loop loop;
+  private final Alarms alarms;
+  private final Connections connections;
+  private final List<ServerSocket> listeners = new ArrayList<>();
+  private final Map<String, Peer> peers = new HashMap<>();
+  private final SequencedSet<Session> strangers = new LinkedHashSet<>();
+
+  /** The accepted sessions that are no strangers, by the party whose bundle they first brought. */
+  private final Map<String, SequencedSet<Session>> callers = new HashMap<>();
+
+  /** The dialled sessions by which no authentic bundle has come. */
+  private final Set<Session> unanswered = new HashSet<>();
+
+  private final Semaphore waiting = new Semaphore(MAX_WAITING);
+  private volatile Function<byte[], Optional<String>> link = _ -> Optional.empty();
+  private volatile Function<String, List<byte[]>> greeting = _ -> List.of();
+
+  public TcpConvergenceLayer(ConvergenceLayer datagrams, long ownNode, Loop loop, Alarms alarms) {
+    this.datagrams = datagrams;
+    this.loop = loop;
+    this.alarms = alarms;
+    this.connections = new Connections(ownNode, new OntoLoop());
+  }
+
+  /** Listens, and hands each bundle to the link, on its loop. Call it once, from any thread. */
+  public void start(List<TcpAddress> addresses, Function<byte[], Optional<String>> receiver)
+      throws IOException {
+    link = receiver;
+    for (TcpAddress address : addresses) {
+      ServerSocket listener = new ServerSocket();
+      listeners.add(listener);
+      try {
+        listener.bind(address.socket(), MAX_STRANGERS);
+      } catch (IOException e) {
+        throw new IOException("cannot listen for bundles on " + address + ": " + e.getMessage(), e);
+      }
+      connections.listen(address, listener);
+    }
+  }
+
+  /** Takes on {@link TcpLinks#neighbours}. Any thread may call. */
+  public void use(Map<String, List<TcpAddress>> neighbours) {
+    loop.execute(
+        () -> {
+          Map.copyOf(peers)
+              .forEach(
+                  (party, peer) -> {
+                    if (!peer.addresses.equals(neighbours.get(party))) {
+                      drop(party, peer);
+                    }
+                  });
+          neighbours.forEach(
+              (party, addresses) -> peers.computeIfAbsent(party, _ -> dial(party, addresses)));
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+    use(Map.of());
+    loop.execute(
+        () -> {
+          strangers.forEach(Session::close);
+          callers.values().forEach(sessions -> sessions.forEach(Session::close));
+        });
+  }
+
+  @Override
+  public void send(String party, byte[] bundle) {
+    if (peers.containsKey(party)) {
+      firstSession(party).ifPresent(session -> session.send(bundle));
+    } else {
+      datagrams.send(party, bundle);
+    }
+  }
+
+  /** Only the neighbour's leader can use an answer, and any of the sessions may be that one's. */
+  @Override
+  public void answer(String party, byte[] bundle) {
+    Peer peer = peers.get(party);
+    if (peer != null) {
+      peer.sessions.forEach(session -> session.send(bundle));
+    } else {
+      datagrams.answer(party, bundle);
+    }
+  }
+
+  @Override
+  public void silent(String party) {
+    Peer peer = peers.get(party);
+    if (peer != null) {
+      Collections.rotate(peer.sessions, -1);
+    } else {
+      datagrams.silent(party);
+    }
+  }
+
+  @Override
+  public double spareShare() {
+    return datagrams.spareShare();
+  }
+
+  @Override
+  public Carrier carrier(String party) {
+    Peer peer = peers.get(party);
+    if (peer == null) {
+      return Carrier.DATAGRAMS;
+    }
+    peer.sessions.forEach(Session::closeIfStalled);
+    return firstSession(party)
+        .map(session -> session.isBehind() ? Carrier.BEHIND : Carrier.CONNECTED)
+        .orElse(Carrier.DISCONNECTED);
+  }
+
+  @Override
+  public int largestBundle(String party) {
+    return firstSession(party).map(Session::largestBundle).orElse(0);
+  }
+
+  @Override
+  public void greetWith(Function<String, List<byte[]>> bundles) {
+    greeting = bundles;
+  }
+
+  private Optional<Session> firstSession(String party) {
+    return Optional.ofNullable(peers.get(party))
+        .flatMap(peer -> peer.sessions.stream().filter(Session::isOpen).findFirst());
+  }
+
+  private Peer dial(String party, List<TcpAddress> addresses) {
+    // Sessions from before it was listed are dialled again, and then greet us again.
+    callers.getOrDefault(party, new LinkedHashSet<>()).forEach(Session::close);
+    Peer peer = new Peer(addresses);
+    for (TcpAddress address : addresses) {
+      peer.diallers.add(
+          connections.dial(
+              address,
+              session -> loop.execute(() -> begun(party, peer, session)),
+              cause -> loop.execute(() -> failed(party, peer, address + " fails: " + cause))));
+    }
+    return peer;
+  }
+
+  private void drop(String party, Peer peer) {
+    peers.remove(party);
+    peer.diallers.forEach(Thread::interrupt);
+    peer.sessions.forEach(Session::close);
+    alarms.clear(AlarmKind.CANNOT_SEND, party);
+  }
+
+  private void begun(String party, Peer peer, Session session) {
+    add(party, peer, session);
+    unanswered.add(session);
+    greet(party, session, FIRST_GREETING_MS);
+  }
+
+  private void add(String party, Peer peer, Session session) {
+    peer.sessions.add(session);
+    peer.failures = 0;
+    alarms.clear(AlarmKind.CANNOT_SEND, party);
+  }
+
+  /**
+   * Either end may not have the other's key yet, so a greeting is repeated until it is answered.
+   */
+  private void greet(String party, Session session, long pauseMs) {
+    if (unanswered.contains(session)) {
+      greeting.apply(party).forEach(session::send);
+      loop.schedule(pauseMs, () -> greet(party, session, Math.min(LAST_GREETING_MS, 2 * pauseMs)));
+    }
+  }
+
+  private void failed(String party, Peer peer, String cause) {
+    if (peer.equals(peers.get(party))
+        && peer.sessions.isEmpty()
+        && ++peer.failures >= FAILURES_FOR_ALARM * peer.addresses.size()) {
+      alarms.raise(AlarmKind.CANNOT_SEND, party, "the connection to " + cause);
+    }
+  }
+
+  private void heard(Session session, String source, byte[] bundle) {
+    unanswered.remove(session);
+    if (!strangers.remove(session)) {
+      return;
+    }
+    keepLatest(
+        callers.computeIfAbsent(source, _ -> new LinkedHashSet<>()), session, MAX_SESSIONS_A_PARTY);
+    Peer peer = peers.get(source);
+    // An agent brings the bundles of others, and does not claim to be their source.
+    if (peer != null && session.claimsToBe(Bundle.decode(bundle).source().node())) {
+      add(source, peer, session);
+    }
+  }
+
+  private static void keepLatest(SequencedSet<Session> sessions, Session newest, int most) {
+    sessions.add(newest);
+    if (sessions.size() > most) {
+      sessions.removeFirst().close();
+    }
+  }
+
+  private final class OntoLoop implements Connections.Events {
+    @Override
+    public void accepted(Session session) {
+      inTurn(() -> keepLatest(strangers, session, MAX_STRANGERS));
+    }
+
+    @Override
+    public void received(Session session, byte[] bundle) {
+      inTurn(() -> link.apply(bundle).ifPresent(source -> heard(session, source, bundle)));
+    }
+
+    @Override
+    public void ended(Session session) {
+      inTurn(
+          () -> {
+            if (!strangers.remove(session)) {
+              unanswered.remove(session);
+              callers.values().forEach(sessions -> sessions.remove(session));
+              peers.values().forEach(peer -> peer.sessions.remove(session));
+            }
+          });
+    }
+
+    private void inTurn(Runnable task) {
+      waiting.acquireUninterruptibly();
+      loop.execute(
+          () -> {
+            waiting.release();
+            task.run();
+          });
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package interisland.dtn.tcp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.base.codec.ByteWriter;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** TCPCL version 4 (RFC 9174). It offers no TLS, since each bundle is sealed and authenticated. */
+final class TcpclSession extends Session {
+  /** "dtn!". */
+  private static final int MAGIC = 0x64746e21;
+
+  private static final int VERSION = 4;
+
+  private static final int XFER_SEGMENT = 1;
+  private static final int XFER_ACK = 2;
+  private static final int XFER_REFUSE = 3;
+  private static final int KEEP_ALIVE = 4;
+  private static final int SESS_TERM = 5;
+  private static final int MSG_REJECT = 6;
+  private static final int SESS_INIT = 7;
+
+  private static final int SEGMENT_END = 1;
+  private static final int SEGMENT_START = 2;
+  private static final int TERM_REPLY = 1;
+  private static final int ITEM_CRITICAL = 1;
+  private static final int ITEM_TRANSFER_LENGTH = 1;
+
+  private static final int TERM_IDLE = 1;
+  private static final int TERM_VERSION_MISMATCH = 2;
+  private static final int TERM_CONTACT_FAILURE = 4;
+  private static final int REFUSE_NO_RESOURCES = 2;
+  private static final int REFUSE_NOT_ACCEPTABLE = 4;
+  private static final int REFUSE_EXTENSION_FAILURE = 5;
+  private static final int REJECT_UNKNOWN = 1;
+  private static final int REJECT_UNEXPECTED = 3;
+
+  /** Each is acknowledged, so that even a link of 2.4 kbit/s is seen to move. */
+  private static final int SEGMENT_BYTES = 4096;
+
+  private static final int LEAST_SEGMENT_BYTES = 64;
+
+  /** A peer must take a bundle of one packet. */
+  private static final int LEAST_BUNDLE_BYTES = 1500;
+
+  private static final int MAX_ITEMS_BYTES = 65_536;
+
+  private record Item(boolean critical, int type, byte[] value) {
+    boolean isTransferLength() {
+      return type == ITEM_TRANSFER_LENGTH && value.length == Long.BYTES;
+    }
+  }
+
+  /** The bundle that is arriving. */
+  private record Transfer(long number, List<Item> items, ByteWriter bytes) {
+    /** The reason to refuse it, now that a segment has been added. */
+    OptionalInt fault(boolean ended) {
+      if (items.stream().anyMatch(item -> item.critical && !item.isTransferLength())) {
+        return OptionalInt.of(REFUSE_EXTENSION_FAILURE);
+      } else if (bytes.size() > MAX_BUNDLE_BYTES) {
+        return OptionalInt.of(REFUSE_NO_RESOURCES);
+      }
+      boolean otherLength =
+          items.stream()
+              .filter(Item::isTransferLength)
+              .anyMatch(item -> ByteBuffer.wrap(item.value).getLong() != bytes.size());
+      return ended && otherLength ? OptionalInt.of(REFUSE_NOT_ACCEPTABLE) : OptionalInt.empty();
+    }
+  }
+
+  private final long ownNode;
+  private final boolean dialled;
+
+  // The handshake sets these before another thread can see the session.
+  private String peerId = "";
+  private long keepaliveSeconds;
+  private int segmentBytes;
+  private int largestBundle;
+
+  private @Nullable Transfer arriving;
+
+  TcpclSession(Socket socket, long ownNode, boolean dialled) {
+    super(socket);
+    this.ownNode = ownNode;
+    this.dialled = dialled;
+  }
+
+  /** The end that has dialled speaks first, in both steps. */
+  @Override
+  void begin(DataInputStream in) throws IOException {
+    ByteWriter header = new ByteWriter().u32(MAGIC).u8(VERSION).u8(0);
+    if (dialled) {
+      writeNow(header);
+    }
+    if (in.readInt() != MAGIC) {
+      throw new ProtocolException("it does not speak TCPCL");
+    }
+    int version = in.readUnsignedByte();
+    in.skipNBytes(1); // whether it could do TLS
+    if (!dialled) {
+      writeNow(header);
+    }
+    if (version != VERSION) {
+      throw refusal(TERM_VERSION_MISMATCH, "it speaks version " + version + " of TCPCL, and not 4");
+    }
+    if (dialled) {
+      writeNow(init());
+    }
+    readInit(in);
+    if (!dialled) {
+      writeNow(init());
+    }
+    socket.setSoTimeout((int) (2000 * keepaliveSeconds));
+  }
+
+  private ByteWriter init() {
+    byte[] id = nodeId(ownNode).getBytes(UTF_8);
+    return new ByteWriter()
+        .u8(SESS_INIT)
+        .u16((int) KEEPALIVE.toSeconds())
+        .u64(MAX_BUNDLE_BYTES)
+        .u64(MAX_BUNDLE_BYTES)
+        .u16(id.length)
+        .raw(id)
+        .u32(0);
+  }
+
+  private void readInit(DataInputStream in) throws IOException {
+    int type = in.readUnsignedByte();
+    if (type == SESS_TERM) {
+      int reason = in.readUnsignedShort() & 0xff;
+      writeNow(new ByteWriter().u8(SESS_TERM).u8(TERM_REPLY).u8(reason));
+      throw new ProtocolException(
+          "it refuses the session for reason " + reason + ", and may require TLS");
+    } else if (type != SESS_INIT) {
+      throw refusal(TERM_CONTACT_FAILURE, "it begins with a message of type " + type);
+    }
+    keepaliveSeconds = Math.min(KEEPALIVE.toSeconds(), in.readUnsignedShort());
+    segmentBytes = atMost(SEGMENT_BYTES, in.readLong());
+    largestBundle = atMost(MAX_BUNDLE_BYTES, in.readLong());
+    peerId = new String(bytes(in, in.readUnsignedShort(), MAX_ITEMS_BYTES), UTF_8);
+    if (items(in).stream().anyMatch(Item::critical)) {
+      throw refusal(TERM_CONTACT_FAILURE, "it requires an extension of TCPCL");
+    } else if (segmentBytes < LEAST_SEGMENT_BYTES || largestBundle < LEAST_BUNDLE_BYTES) {
+      throw refusal(TERM_CONTACT_FAILURE, "its largest segment or bundle is too small");
+    }
+  }
+
+  @Override
+  void read(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
+    try {
+      readMessages(in, bundles);
+    } catch (SocketTimeoutException e) {
+      control(new ByteWriter().u8(SESS_TERM).u8(0).u8(TERM_IDLE));
+      throw e;
+    }
+  }
+
+  private void readMessages(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
+    boolean ending = false;
+    while (!ending || arriving != null) {
+      int type = in.readUnsignedByte();
+      switch (type) {
+        case XFER_SEGMENT -> readSegment(in, bundles);
+        case XFER_ACK -> readAck(in);
+        case XFER_REFUSE -> {
+          in.skipNBytes(1); // whatever the reason, the packets go again unless they are reported
+          outbox.abandon(in.readLong());
+        }
+        case KEEP_ALIVE -> {}
+        case SESS_TERM -> {
+          ending = true;
+          int reason = in.readUnsignedShort() & 0xff;
+          control(new ByteWriter().u8(SESS_TERM).u8(TERM_REPLY).u8(reason));
+        }
+        case MSG_REJECT ->
+            throw new ProtocolException(
+                "it rejects messages of type " + (in.readUnsignedShort() & 0xff));
+        default -> {
+          int reason = type == SESS_INIT ? REJECT_UNEXPECTED : REJECT_UNKNOWN;
+          control(new ByteWriter().u8(MSG_REJECT).u8(reason).u8(type));
+          throw new ProtocolException("it sends a message of type " + type);
+        }
+      }
+    }
+  }
+
+  private void readSegment(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
+    int flags = in.readUnsignedByte();
+    long number = in.readLong();
+    Transfer transfer =
+        (flags & SEGMENT_START) != 0 ? new Transfer(number, items(in), new ByteWriter()) : arriving;
+    byte[] data = bytes(in, in.readLong(), MAX_BUNDLE_BYTES);
+    boolean ended = (flags & SEGMENT_END) != 0;
+    arriving = null;
+    if (transfer == null || transfer.number != number) {
+      refuse(number, REFUSE_NOT_ACCEPTABLE);
+      return;
+    }
+    int received = transfer.bytes.raw(data).size();
+    OptionalInt fault = transfer.fault(ended);
+    if (fault.isPresent()) {
+      refuse(number, fault.getAsInt());
+      return;
+    }
+    if (ended) {
+      bundles.accept(transfer.bytes.toBytes());
+    } else {
+      arriving = transfer;
+    }
+    control(new ByteWriter().u8(XFER_ACK).u8(flags).u64(number).u64(received));
+  }
+
+  private void readAck(DataInputStream in) throws IOException {
+    int flags = in.readUnsignedByte();
+    long number = in.readLong();
+    in.skipNBytes(Long.BYTES);
+    outbox.moved();
+    if ((flags & SEGMENT_END) != 0) {
+      outbox.finish(number);
+    }
+  }
+
+  private static List<Item> items(DataInputStream from) throws IOException {
+    byte[] all = bytes(from, Integer.toUnsignedLong(from.readInt()), MAX_ITEMS_BYTES);
+    var in = new DataInputStream(new ByteArrayInputStream(all));
+    List<Item> items = new ArrayList<>();
+    while (in.available() > 0) {
+      boolean critical = (in.readUnsignedByte() & ITEM_CRITICAL) != 0;
+      int type = in.readUnsignedShort();
+      items.add(new Item(critical, type, bytes(in, in.readUnsignedShort(), all.length)));
+    }
+    return items;
+  }
+
+  @Override
+  List<byte[]> messages(long transfer, byte[] bundle) {
+    List<byte[]> segments = new ArrayList<>();
+    for (int at = 0; at < bundle.length; at += segmentBytes) {
+      int end = Math.min(bundle.length, at + segmentBytes);
+      int flags = (at == 0 ? SEGMENT_START : 0) | (end == bundle.length ? SEGMENT_END : 0);
+      ByteWriter out = new ByteWriter().u8(XFER_SEGMENT).u8(flags).u64(transfer);
+      if (at == 0) {
+        out.u32(0); // no extension items
+      }
+      segments.add(out.u64(end - at).raw(Arrays.copyOfRange(bundle, at, end)).toBytes());
+    }
+    return segments;
+  }
+
+  /** A transfer is finished only when the peer says so. */
+  @Override
+  void written(long transfer) {}
+
+  @Override
+  byte[] keepalive() {
+    return keepaliveSeconds == 0 ? new byte[0] : new byte[] {KEEP_ALIVE};
+  }
+
+  @Override
+  Duration keepalivePause() {
+    return keepaliveSeconds == 0 ? KEEPALIVE : Duration.ofSeconds(keepaliveSeconds);
+  }
+
+  @Override
+  int largestBundle() {
+    return largestBundle;
+  }
+
+  @Override
+  boolean claimsToBe(long node) {
+    return peerId.equals(nodeId(node));
+  }
+
+  private static int atMost(int limit, long unsigned) {
+    return Long.compareUnsigned(unsigned, limit) < 0 ? (int) unsigned : limit;
+  }
+
+  private static String nodeId(long node) {
+    return "ipn:" + node + ".0";
+  }
+
+  private void refuse(long transfer, int reason) throws IOException {
+    control(new ByteWriter().u8(XFER_REFUSE).u8(reason).u64(transfer));
+  }
+
+  /** Tells the peer that the session will not begin. */
+  private ProtocolException refusal(int reason, String cause) throws IOException {
+    writeNow(new ByteWriter().u8(SESS_TERM).u8(0).u8(reason));
+    return new ProtocolException(cause);
+  }
+
+  private void control(ByteWriter message) throws IOException {
+    outbox.control(message.toBytes());
+  }
+
+  /** Only the handshake may, as the writer has yet to start. */
+  private void writeNow(ByteWriter message) throws IOException {
+    socket.getOutputStream().write(message.toBytes());
+  }
+}

@@ -1,0 +1,161 @@
+package interisland.dtn.tcp;
+
+import static interisland.dtn.tcp.TcpRig.HEADER;
+import static interisland.dtn.tcp.TcpRig.IONS_INIT;
+import static interisland.dtn.tcp.TcpRig.OUR_INIT;
+import static interisland.dtn.tcp.TcpRig.bundle;
+import static interisland.dtn.tcp.TcpRig.hex;
+import static interisland.tools.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dtn.link.ConvergenceLayer.Carrier;
+import interisland.dtn.tcp.TcpAddress.Protocol;
+import interisland.dtn.tcp.TcpRig.End;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The bytes on the wire, against a peer whose every message is spelt out. */
+class TcpConvergenceLayerTest {
+  private final TcpRig rig = new TcpRig(Protocol.TCPCL);
+
+  TcpConvergenceLayerTest() throws IOException {}
+
+  @AfterEach
+  void close() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  void aDialledSessionBeginsWithAGreetingAndIsDialledAgain() throws Exception {
+    byte[] greeting = bundle(4, 20);
+    rig.layer.greetWith(_ -> List.of(greeting));
+    for (int session = 0; session < 2; session++) {
+      dialled(IONS_INIT).hear(segment(3, 0, "", hex(greeting))).socket.close();
+    }
+  }
+
+  @Test
+  void segmentsKeepToThePeersLimitAndAnUnacknowledgedBundleHoldsTheNextBack() throws Exception {
+    End peer = dialled(IONS_INIT.replace("0000000000010000", "0000000000000040"));
+    String bundle = hex(bundle(4, 40));
+    rig.send(bundle(4, 40));
+    peer.hear(segment(2, 0, "", bundle.substring(0, 128)))
+        .hear(segment(1, 0, "", bundle.substring(128)));
+    rig.await(Carrier.BEHIND);
+    peer.say(ack(2, 0, 64) + ack(1, 0, bundle.length() / 2));
+    rig.await(Carrier.CONNECTED);
+  }
+
+  @Test
+  void segmentsAreJoinedAndATransferMayEndAfterTheSessionIsToldTo() throws Exception {
+    End peer = accepted();
+    peer.say(segment(2, 7, "00000100080000000000000003", "0102")).hear(ack(2, 7, 2));
+    peer.say("04" + "050003").hear("050103");
+    peer.say(segment(1, 7, "", "03")).hear(ack(1, 7, 3)).isClosed();
+    assertThat(rig.received()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aCallerIsSentToOnlyOnceItHasBroughtABundleOfItsOwn() throws Exception {
+    End peer = accepted();
+    peer.say(segment(3, 0, "", "01")).hear(ack(3, 0, 1));
+    assertThat(rig.carrier()).isEqualTo(Carrier.DISCONNECTED);
+
+    byte[] anothers = bundle(3, 1);
+    accepted().say(segment(3, 0, "", hex(anothers))).hear(ack(3, 0, anothers.length));
+    assertThat(rig.carrier()).isEqualTo(Carrier.DISCONNECTED);
+
+    byte[] own = bundle(2, 1);
+    peer.say(segment(3, 1, "", hex(own))).hear(ack(3, 1, own.length));
+    rig.send(own);
+    peer.hear(segment(3, 0, "", hex(own)));
+  }
+
+  @Test
+  void aBadTransferIsRefusedAndTheSessionGoesOn() throws Exception {
+    End peer = accepted();
+    peer.say(segment(3, 0, "0177770000", "01")).hear("0305%016x".formatted(0));
+    peer.say(segment(3, 1, "00000100080000000000000009", "01")).hear("0304%016x".formatted(1));
+    peer.say(segment(2, 2, "", "00".repeat(Session.MAX_BUNDLE_BYTES)))
+        .hear(ack(2, 2, Session.MAX_BUNDLE_BYTES));
+    peer.say(segment(0, 2, "", "00")).hear("0302%016x".formatted(2));
+    peer.say(segment(3, 3, "", "05")).hear(ack(3, 3, 1));
+    assertThat(rig.received()).containsExactly(5);
+  }
+
+  @Test
+  void aPeerThatBreaksTheProtocolIsToldAndDropped() throws Exception {
+    rig.dial().say("474554202f20").isClosed();
+    rig.dial().say("64746e210300").hear(HEADER + "050002").isClosed();
+    String critical = IONS_INIT.replaceFirst("00000000$", "000000050177770000");
+    rig.dial().say(HEADER).hear(HEADER).say(critical).hear("050004").isClosed();
+    accepted().say("63").hear("060163").isClosed();
+    accepted().say("0103%016x%08x%016x".formatted(0, 0, -1L)).isClosed();
+  }
+
+  @Test
+  void aPeerThatFallsSilentGetsKeepalivesAndIsThenDropped() throws Exception {
+    End peer = dialled(IONS_INIT.replace("07001e", "070002"));
+    assertThat(hex(peer.socket.getInputStream().readAllBytes())).matches("(04)+050001");
+  }
+
+  @Test
+  void anAgentOfAnotherVersionRaisesAnAlarmUntilItIsPutRight() throws Exception {
+    for (int attempt = 0; attempt < 4; attempt++) {
+      rig.beDialled().hear(HEADER).say("64746e210300");
+    }
+    eventually(
+        () ->
+            assertThat(rig.alarms.active())
+                .singleElement()
+                .asString()
+                .contains("cannot-send", "version 3"));
+    dialled(IONS_INIT);
+    eventually(() -> assertThat(rig.alarms.active()).isEmpty());
+  }
+
+  @Test
+  void idleStrangersMakeWayAndDisplaceNoNeighbour() throws Exception {
+    accepted().say(segment(3, 0, "", hex(bundle(2, 1))));
+    rig.await(Carrier.CONNECTED);
+    End first = rig.dial();
+    for (int i = 0; i < TcpConvergenceLayer.MAX_STRANGERS; i++) {
+      rig.dial();
+    }
+    first.isClosed();
+    assertThat(rig.carrier()).isEqualTo(Carrier.CONNECTED);
+  }
+
+  @Test
+  void stcpPutsALengthBeforeEachBundle() throws Exception {
+    try (TcpRig simple = new TcpRig(Protocol.STCP)) {
+      End out = simple.beDialled();
+      simple.send(new byte[] {1, 2, 3});
+      out.hear("00000003010203");
+
+      End in = simple.dial().say("00000000" + "0000000204").say("05");
+      assertThat(simple.received()).containsExactly(4, 5);
+      in.say("ffffffff").isClosed();
+    }
+  }
+
+  private End dialled(String init) throws IOException {
+    return rig.beDialled().hear(HEADER).say(HEADER).hear(OUR_INIT).say(init);
+  }
+
+  private End accepted() throws IOException {
+    return rig.dial().say(HEADER).hear(HEADER).say(IONS_INIT).hear(OUR_INIT);
+  }
+
+  private static String segment(int flags, long transfer, String items, String data) {
+    return "01%02x%016x".formatted(flags, transfer)
+        + (flags >= 2 ? "%08x%s".formatted(items.length() / 2, items) : "")
+        + "%016x%s".formatted(data.length() / 2, data);
+  }
+
+  private static String ack(int flags, long transfer, long bytes) {
+    return "02%02x%016x%016x".formatted(flags, transfer, bytes);
+  }
+}
