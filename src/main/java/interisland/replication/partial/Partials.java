@@ -339,9 +339,9 @@ public final class Partials implements StateModule<PartialCommand> {
       return Expectation.NO_ROUTE;
     }
     Origin origin = asking.find(island);
-    Origin.Wanted wanted = origin == null ? null : origin.wanted(name);
-    if (wanted != null) {
-      return expectedAt(Fetch.of(island, wanted));
+    Fetch fetch = origin == null ? null : origin.fetchOf(name);
+    if (fetch != null) {
+      return expectedAt(fetch);
     }
     long own = origin == null || origin.backlog.open() == 0 ? 0 : pending.getAsLong();
     // Whose the unlogged are is not known, but a host that awaits much is likely to ask more.

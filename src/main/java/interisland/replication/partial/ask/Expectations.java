@@ -2,12 +2,14 @@ package interisland.replication.partial.ask;
 
 import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.Claim;
 import interisland.zone.lookup.Expectation;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Tells when a name will come, by the plan, its place in the queue and the link's silence. */
@@ -19,6 +21,23 @@ public final class Expectations {
 
   /** An island is silent once an answer is this late, and a tenth of its round trip. */
   private static final long SILENCE_MS = 10_000;
+
+  /** For so long, new names that are about equally far back in a queue share one forecast. */
+  private static final long SHARED_MS = 250;
+
+  private static final int SHARED_QUEUE_DIVISOR = 32;
+
+  private record Shared(String island, long names, long madeAt, Expectation expectation) {
+    boolean suits(String itsIsland, long itsNames, long now) {
+      return island.equals(itsIsland)
+          && Math.abs(now - madeAt) < SHARED_MS
+          && Math.abs(itsNames - names) < names / SHARED_QUEUE_DIVISOR;
+    }
+  }
+
+  /** The last forecast for a new name, by its level. */
+  private final AtomicReferenceArray<@Nullable Shared> shared =
+      new AtomicReferenceArray<>(Turn.LEVELS);
 
   private final StateContext replica;
   private final Transport transport;
@@ -63,10 +82,22 @@ public final class Expectations {
       return Expectation.SILENT;
     }
     Forecast.Queue queue = origin == null ? null : origin.backlog.before(level, number, more, now);
-    OptionalLong time = back(island, queue, sentAt == 0 ? now : sentAt, now);
+    if (sentAt == 0) {
+      return ofUnsent(island, queue, level, now);
+    }
+    OptionalLong time = back(island, queue, sentAt, now);
     // A reply that is overdue was lost or held up, and its repair takes a round trip.
-    return Expectation.of(
-        sentAt == 0 || time.orElse(0) >= now - LOOK_MS ? time : back(island, queue, now, now));
+    return Expectation.of(time.orElse(0) >= now - LOOK_MS ? time : back(island, queue, now, now));
+  }
+
+  private Expectation ofUnsent(String island, Forecast.@Nullable Queue queue, int level, long now) {
+    long names = queue == null ? 0 : queue.names();
+    Shared last = shared.get(level);
+    if (last == null || !last.suits(island, names, now)) {
+      last = new Shared(island, names, now, Expectation.of(back(island, queue, now, now)));
+      shared.set(level, last);
+    }
+    return last.expectation;
   }
 
   private OptionalLong back(String island, Forecast.@Nullable Queue queue, long from, long now) {

@@ -78,6 +78,7 @@ public final class Origin {
   public final RequestBacklog backlog;
   private final StateContext replica;
   private final Store store;
+  private final RecentRequests recent = new RecentRequests();
 
   Origin(StateContext replica, String island) {
     this.replica = replica;
@@ -109,6 +110,7 @@ public final class Origin {
     }
     Wanted before = Wanted.read(row);
     if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
+      recent.note(name, before);
       return before;
     }
     Turn best = before.turn.best(turn);
@@ -133,6 +135,16 @@ public final class Origin {
   public @Nullable Wanted wanted(Name name) {
     byte[] row = store.peek(key(name));
     return row == null ? null : Wanted.read(row);
+  }
+
+  /** The request of an outstanding name, or null. It is for forecasts, and any thread may call. */
+  public @Nullable Fetch fetchOf(Name name) {
+    Fetch known = recent.find(island, name);
+    if (known != null) {
+      return known;
+    }
+    Wanted wanted = wanted(name);
+    return wanted == null ? null : Fetch.of(island, wanted);
   }
 
   /** A reply has dropped the name, so no late reply that was written before may bring it. */
@@ -184,6 +196,7 @@ public final class Origin {
   private void settle(Name name, @Nullable Wanted wanted) {
     if (wanted != null) {
       store.delete(key(name));
+      recent.forget(name);
       NameCount.add(store, -1);
       if (wanted.waiters > 0) {
         backlog.leave(wanted.shared().level(), wanted.sentAt);
@@ -262,6 +275,7 @@ public final class Origin {
 
   private Wanted put(Name name, Wanted wanted) {
     store.put(key(name), wanted.toBytes());
+    recent.note(name, wanted);
     return wanted;
   }
 
