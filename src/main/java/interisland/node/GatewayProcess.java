@@ -127,6 +127,11 @@ public final class GatewayProcess {
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
       CollectorThreads.hasten();
+      NeighbourAddresses neighbours =
+          new NeighbourAddresses(
+              gateway.island().directory().addresses(),
+              config.neighbours(),
+              all -> linkLoop.execute(() -> wire.use(all)));
       ConfigWatch watch =
           new ConfigWatch(
               config,
@@ -138,7 +143,7 @@ public final class GatewayProcess {
                 own.access().use(changed.access());
                 wire.capSpare(next.spareShare());
                 settings.use(next);
-                linkLoop.execute(() -> wire.use(next.neighbours()));
+                neighbours.use(next.neighbours());
                 gateway.heldMisses().waitFor(changed.waitForReply());
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
@@ -146,6 +151,7 @@ public final class GatewayProcess {
       while (true) {
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
+        neighbours.poll();
         health.poll();
       }
     } catch (InterruptedException _) {

@@ -32,6 +32,7 @@ public final class Fence implements Views {
   public static final int MAX_PASSED_BYTES = 8192;
 
   private static final long BEAT_MS = 100;
+  private static final long LONE_BEAT_MS = 1000;
   private static final long RECHECK_MS = 10;
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
 
@@ -80,7 +81,7 @@ public final class Fence implements Views {
             new DatagramPacker(FenceMessage.Kind.QUERIES, loop, network, wire),
             random.nextLong());
     this.answers = new DatagramPacker(FenceMessage.Kind.ANSWERS, loop, network, wire);
-    loop.repeat(BEAT_MS, this::beat);
+    loop.soon(BEAT_MS, this::beatOn);
   }
 
   /** Takes each new view, in order, from the state loop. */
@@ -305,6 +306,12 @@ public final class Fence implements Views {
       }
     }
     step();
+  }
+
+  private void beatOn() {
+    beat();
+    boolean alone = register.offer() != null && register.peers().isEmpty();
+    loop.soon(alone ? LONE_BEAT_MS : BEAT_MS, this::beatOn);
   }
 
   @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer

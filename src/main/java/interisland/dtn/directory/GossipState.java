@@ -1,6 +1,7 @@
 package interisland.dtn.directory;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 /** Where the directory's exchange with one other party stands. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -18,6 +19,17 @@ final class GossipState {
   long sent = NOTHING;
 
   long confirmed = NOTHING;
+
+  /** Our log from what it has confirmed up to here came from it, and is not sent back. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long gave;
+
+  /** Whether it has yet to acknowledge an empty batch, and whether it has just done so. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hailed;
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean listening;
 
   /** The version of our keys that it knows, and the one that we last asked about. */
   long keysKnown = NOTHING;
@@ -39,5 +51,12 @@ final class GossipState {
     sent = NOTHING;
     confirmed = NOTHING;
     repeats = 0;
+    hailed = false;
+    gave = 0;
+  }
+
+  /** How far it is known to have our log. */
+  long has() {
+    return gave == 0 ? confirmed : Math.max(confirmed, gave);
   }
 }

@@ -11,7 +11,9 @@ import interisland.dtn.bundle.Reassembler;
 import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -22,6 +24,9 @@ final class BundleFraming {
 
   /** A complaint that may be due only to a directory that is behind. */
   record Doubt(String subject, String cause, Predicate<Topology> holds) {}
+
+  /** With its source, this tells a bundle from all others. */
+  private record Creation(long time, int sequence) {}
 
   /** The size of the largest datagram, with its IPv4 and UDP headers. */
   static final int MAX_PACKET_BYTES = 1500;
@@ -38,11 +43,21 @@ final class BundleFraming {
   private static final AlarmKind ALARM = AlarmKind.BAD_BUNDLES;
   private static final long ALARM_MS = 600_000;
 
+  /** Fewer may be damage on the way, which repair makes up for. */
+  private static final int DELETED_FOR_ALARM = 3;
+
   private final FadingAlarms alarms;
+  private final Lifetimes lifetimes = new Lifetimes();
   private final VersionAlarms versions;
   private final Reassembler fragments = new Reassembler();
   private final Consumer<Doubt> doubts;
+
+  /** An entry lasts while {@link Copies} holds its frame, so that each copy is the same bundle. */
+  private final Map<Frame, Creation> repeated = new WeakHashMap<>();
+
   private int sequence;
+  private long deleted;
+  private long deletedAt;
 
   BundleFraming(Alarms alarms, RandomGenerator random, Consumer<Doubt> doubts) {
     this.doubts = doubts;
@@ -55,15 +70,23 @@ final class BundleFraming {
   byte[] wrap(Topology topology, Keyring voice, String neighbour, Frame frame, long now) {
     byte[] body = frame.toBytes();
     byte[] tag = voice.mac(neighbour, body, 0, body.length);
+    Creation created =
+        frame instanceof Frame.Lone
+            ? repeated.computeIfAbsent(frame, _ -> create(now))
+            : create(now);
     return Bundle.of(
             Endpoint.ipn(topology.number(topology.self()), SERVICE),
             Endpoint.ipn(
                 topology.number(neighbour), frame instanceof Frame.Spare ? SPARE_SERVICE : SERVICE),
-            now,
-            sequence++ & 0xffff,
+            created.time(),
+            created.sequence(),
             LIFETIME_MS,
             new ByteWriter().raw(body).raw(tag).toBytes())
         .encode();
+  }
+
+  private Creation create(long now) {
+    return new Creation(now, sequence++ & 0xffff);
   }
 
   /** Empty for a fragment, a frame that we cannot read, and all that no known party sent to us. */
@@ -71,14 +94,21 @@ final class BundleFraming {
     Optional<Bundle> whole;
     try {
       whole = fragments.accept(Bundle.decode(datagram));
-    } catch (MalformedException _) {
-      return Optional.empty(); // keepalives, and damage on the way, which repair makes up for
+    } catch (MalformedException e) {
+      if (Bundle.begins(datagram)) {
+        deleted(String.valueOf(e.getMessage()), now);
+      }
+      return Optional.empty();
     }
-    long service = whole.map(bundle -> bundle.destination().service()).orElse(0L);
-    if (whole.isEmpty() || (service != SERVICE && service != SPARE_SERVICE)) {
+    if (whole.isEmpty() || whole.get().primary().isAdministrative()) {
       return Optional.empty();
     }
     Bundle bundle = whole.get();
+    long service = bundle.destination().service();
+    if (service != SERVICE && service != SPARE_SERVICE) {
+      deleted("it is for " + bundle.destination(), now);
+      return Optional.empty();
+    }
     String from = topology.name(bundle.source().node()).orElse(null);
     if (from == null) {
       doubts.accept(
@@ -102,6 +132,13 @@ final class BundleFraming {
               fails));
       return Optional.empty();
     }
+    if (topology.name(bundle.destination().node()).filter(topology.self()::equals).isEmpty()) {
+      deleted("it is for " + bundle.destination(), now);
+      return Optional.empty();
+    }
+    if (lifetimes.isOver(from, bundle, now)) {
+      return Optional.empty();
+    }
     try {
       byte[] body = Arrays.copyOf(payload, length);
       int version = Frame.version(body);
@@ -111,6 +148,14 @@ final class BundleFraming {
     } catch (MalformedException e) {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();
+    }
+  }
+
+  private void deleted(String cause, long now) {
+    deleted = Math.abs(now - deletedAt) > ALARM_MS ? 1 : deleted + 1;
+    deletedAt = now;
+    if (deleted >= DELETED_FOR_ALARM) {
+      complain("deleted", deleted + " bundles were deleted on arrival. The last: " + cause, now);
     }
   }
 

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -11,6 +12,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.StoredMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
@@ -41,6 +43,10 @@ final class FeedSubscriber {
     long[] messagesSent = new long[2];
 
     long heardAt;
+
+    /** When it first lacked a change after its last acknowledgement, or 0. It is only shown. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long behindSince;
 
     /** Whether more of its positions are on their way. */
     boolean opening;
@@ -81,6 +87,9 @@ final class FeedSubscriber {
 
   private Choice choice;
 
+  /** The row as this object last wrote it. Most of a fleet's do not change between two flushes. */
+  private byte[] saved = {};
+
   FeedSubscriber(Store store, String origin, String island, State state) {
     this.island = island;
     this.state = state;
@@ -94,6 +103,11 @@ final class FeedSubscriber {
     return state.session == 0 && state.suspended;
   }
 
+  /** For a subscriber that lacks changes. */
+  long behindSince() {
+    return state.behindSince == 0 ? state.heardAt : state.behindSince;
+  }
+
   boolean wants(Name apex) {
     return choice.matches(apex);
   }
@@ -101,5 +115,14 @@ final class FeedSubscriber {
   void choose(List<ZonePattern> patterns) {
     choice = new Choice(patterns);
     state.patterns = choice.patterns();
+  }
+
+  void flush(Store store, String origin) {
+    byte[] row = Cbor.encode(state);
+    if (!Arrays.equals(row, saved)) {
+      store.put(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(), row);
+      saved = row;
+    }
+    cursors.flush();
   }
 }

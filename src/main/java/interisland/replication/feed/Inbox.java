@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
+import interisland.dtn.stream.Echo;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -80,6 +81,24 @@ final class Inbox {
       }
     }
     lookAhead(feed);
+  }
+
+  /** Takes a {@link BareHeartbeat}, unless earlier messages are still to be applied. */
+  void pulse(Feed feed, FeedEnvelope envelope) {
+    Feed.State state = feed.state;
+    int lane = SessionStream.QUICK.index;
+    if (state.intake != null || state.messagesApplied[lane] < state.messagesReceived[lane]) {
+      return;
+    }
+    String upstream = requireNonNull(state.upstream);
+    date(feed, envelope);
+    attempt(
+        feed,
+        null,
+        () -> receiver.apply(feed, SessionStream.QUICK, BareHeartbeat.read(envelope.body())));
+    if (Echo.isDoubted(state.beat.time(), state.datedAt, context.replica())) {
+      context.transport().renewEcho(upstream);
+    }
   }
 
   /** For the leader: the lane whose first parked message should be applied now. */
