@@ -46,6 +46,19 @@ No lookup in a whole zone allocated anything. Over UDP on loopback, the whole se
 That is 1.1 to 1.7 times Knot's rate for each core. The target was twice, and is missed. Most of each answer is spent outside the lookup, and our signed answer has 318 bytes to Knot's 171, because of the SOA and its signature.
 Denials have the same size as Knot's. The next steps would be to overlap the index's cache misses across a batch, and to keep the hash of the apex and its wildcard.
 
+## How far the limit is
+
+`bench/signed` now repeats that comparison with real signatures, at the highest rate of one core. It checks every reply's code, and compares 200 replies of each kind with Knot's.
+[Its three runs](../docs/performance.md#signed-answers) gave 1.0 to 1.4 times Knot's rate, which is less than the rough figures above. Two shorter runs on a busy machine, with 100,000 names, split the CPU for each answer:
+
+| | gateway, in the kernel | gateway, its own code | half of Knot's total |
+|---|---|---|---|
+| signed answer | 5.6 to 6.1 µs | 1.1 to 1.9 µs | 4.2 µs |
+| NXDOMAIN, NSEC | 6.0 to 6.3 µs | 4.0 to 4.9 µs | 5.3 to 5.6 µs |
+| NXDOMAIN, NSEC3 | 6.9 to 7.2 µs | 5.4 to 6.3 µs | 7.8 to 8.0 µs |
+
+So over these sockets a lookup that cost nothing would still miss twice Knot's rate in the first two cases. The steps named above could gain part of the middle column for denials, and were not tried. The target needs a path round the kernel's UDP, with which signed answers have not been measured.
+
 ## What the validators showed
 
 `ValidatorsIT` asks over 400 questions of zones with NSEC, NSEC3 and opt-out. Two cases differ, and the test leaves each out of one comparison:

@@ -130,6 +130,10 @@ class TlsAndKeylessClientsIT {
       eventually(() -> assertThat(atUnbound("h2.shop.earth.")).contains("NXDOMAIN"));
       eventually(() -> assertThat(atUnbound("h1.shop.earth.")).contains("192.0.2.1"));
       assertThat(site.dig(PRIVATE, "block.earth.", "IXFR=1")).contains("h1.shop", "h2.shop");
+      // A datagram's address may be forged, so it gets only the SOA.
+      assertThat(site.dig(PRIVATE, "+notcp", "block.earth.", "IXFR=1"))
+          .contains("SOA", "(UDP)")
+          .doesNotContain(".shop");
     } finally {
       unbound.destroyForcibly().waitFor();
     }

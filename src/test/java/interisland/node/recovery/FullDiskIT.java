@@ -135,6 +135,36 @@ class FullDiskIT {
     }
   }
 
+  @Test
+  void ordersThatFreeRoomWorkOnANearlyFullDiskAndAreListed() throws Exception {
+    try (Drill drill = Drill.up("full-disk-orders", 1, 1)) {
+      Process process = restartOnTmpfs(drill, "tharsis-1", "true");
+      drill.await("tharsis-1", "clinic.tharsis.", "ok");
+      String data = "/proc/" + process.pid() + "/root" + drill.data("tharsis-1");
+      eventually(
+          () -> {
+            if (!drill.alarms("tharsis-1").contains("disk-")) {
+              Shell.run("fallocate", "-l", "8M", data + "/ballast" + System.nanoTime()).ok();
+              Thread.sleep(1000);
+            }
+            assertThatThrownBy(() -> drill.add("tharsis-1", "n" + System.nanoTime() + ".tharsis."))
+                .hasMessageContaining("disk");
+          });
+      for (String order :
+          List.of(
+              "names drop .",
+              "dismiss earth",
+              "backup " + drill.file("backup"),
+              "zone remove tharsis.")) {
+        drill.lab().command(List.of(order.split(" ", -1)), "--island=tharsis").ok();
+      }
+      eventually(
+          () ->
+              assertThat(drill.lab().command("orders", "--island=tharsis").ok())
+                  .containsPattern("zones/remove zone=tharsis. +done"));
+    }
+  }
+
   private static Process restartOnTmpfs(Drill drill, String node, String beforeStart)
       throws IOException, InterruptedException {
     Assumptions.assumeTrue(
