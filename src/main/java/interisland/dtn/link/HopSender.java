@@ -64,9 +64,10 @@ final class HopSender implements OutboundSession.Outcomes {
   private final Redundancy redundancy = new Redundancy();
   private final LossRecord shown = new LossRecord();
   private final SpareSchedule schedule = new SpareSchedule();
+  private final DeferredRepair deferred = new DeferredRepair();
   private final OutboundSession current;
 
-  /** Carries the packets of a {@link Timing#isDeep deep} backlog, which no repair covers. */
+  /** Carries the packets that only spare repair covers. */
   private final OutboundSession uncoded;
 
   /** Carries the packets that leave alone, which only their {@link #copies} repair. */
@@ -106,6 +107,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private boolean behind;
   private boolean lastWasUncoded;
+  private boolean reliesOnSpare;
 
   HopSender(
       String neighbour,
@@ -160,6 +162,7 @@ final class HopSender implements OutboundSession.Outcomes {
       setSilent(true);
     }
     schedule.forgetBefore(spared());
+    deferred.limitTo(spared());
     behind =
         !lanes.isEmpty()
             && (current.isBehindBy(MAX_BEHIND, timing, now)
@@ -179,7 +182,8 @@ final class HopSender implements OutboundSession.Outcomes {
    * @param relied whether there may be enough spare repair to take the place of other repair
    */
   @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
-    redundancy.relyOnSpare(relied && takesSpare(window, timing));
+    reliesOnSpare = relied && takesSpare(window, timing);
+    redundancy.relyOnSpare(reliesOnSpare);
     if (window.startMs() != contactStart) {
       contactStart = window.startMs();
       redundancy.contactOpened();
@@ -216,6 +220,10 @@ final class HopSender implements OutboundSession.Outcomes {
     if (tail != null) {
       return tail;
     }
+    Frame owed = !isAwaited() && deferred.isDue(window, now, redundancy.share()) ? spare(window, false) : null;
+    if (owed != null) {
+      return owed;
+    }
     boolean ending = !shortHop && !lastWasUncoded && isEnding(window, now);
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
     Frame source = ending || inheritedFirst ? null : source(window, timing, now);
@@ -231,9 +239,6 @@ final class HopSender implements OutboundSession.Outcomes {
       return next(window, timing, now, relied);
     }
     inherited = null;
-    if (!ending) {
-      redundancy.idled();
-    }
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
@@ -278,14 +283,18 @@ final class HopSender implements OutboundSession.Outcomes {
         || spared() == 0) {
       return null;
     }
-    // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
-    long turn = (long) (spares++ * GOLDEN % 1 * spared());
-    Frame.Spare spare = spare(turn, window);
+    Frame.Spare spare = spare(window, true);
     schedule.spareSent(spare == null ? 0 : spare.sum().length);
     return spare;
   }
 
-  private Frame.@Nullable Spare spare(long turn, Window window) {
+  /**
+   * @param endless whether more will follow until it has been enough
+   */
+  private Frame.@Nullable Spare spare(Window window, boolean endless) {
+    deferred.repairSent(redundancy.share());
+    // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
+    long turn = (long) (spares++ * GOLDEN % 1 * spared());
     long before = 0;
     for (OutboundSession session : sessions.values()) {
       if (isLone(session)) {
@@ -293,7 +302,7 @@ final class HopSender implements OutboundSession.Outcomes {
       }
       if (turn < before + session.unconfirmed()) {
         session.recall(custody);
-        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
+        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window, endless);
       }
       before += session.unconfirmed();
     }
@@ -319,12 +328,15 @@ final class HopSender implements OutboundSession.Outcomes {
     return sessions.values().stream().map(session -> session.span);
   }
 
-  void report(Frame.Report report, long now) {
+  void report(Frame.Report report, Timing timing, long now) {
     answered(now);
     answeredOnly = false;
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
       session.report(report, now);
+      if (timing.isShort() && !isLone(session)) {
+        session.giveUpGaps(report);
+      }
     }
   }
 
@@ -446,12 +458,16 @@ final class HopSender implements OutboundSession.Outcomes {
           return frame;
         }
         schedule.sent(1);
-        lastWasUncoded =
+        Packet read = Packet.read(packet);
+        boolean deep =
             !timing.isShort() && timing.isDeep(queuedUntilEndOf(lane), packet.length, now);
+        lastWasUncoded = deep || (reliesOnSpare && !read.awaited());
         if (lastWasUncoded) {
+          deferred.packetsSent(deep ? 0 : 1);
           return uncoded.sendUncoded(lane, index.getAsLong(), packet, now);
         }
-        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
+        boolean inLine = read.awaited() || !timing.isReportedPromptly(window, now);
+        redundancy.sourceSent(now, read, timing.roundTrip(), fresh, inLine);
         return current.send(lane, index.getAsLong(), packet, now);
       }
       released(lane, index.getAsLong(), index.getAsLong() + 1);

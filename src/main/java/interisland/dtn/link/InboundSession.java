@@ -12,7 +12,7 @@ final class InboundSession {
   private static final int REPORT_BYTES = 1300;
 
   /** Each report repeats this many of the newest runs, in case earlier reports were lost. */
-  private static final int REPEATED_RUNS = 256;
+  static final int REPEATED_RUNS = 256;
 
   private static final int MAX_RUNS = 65_536;
 

@@ -49,7 +49,7 @@ final class Neighbour {
                   spare,
                   now,
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
-      case Frame.Report report -> sender.report(report, now);
+      case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
       case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
       case Frame.News news -> outages.heard(name, news.outages());

@@ -22,6 +22,9 @@ final class OutboundSession {
 
   private static final int CHEAP_SYMBOLS = 64;
 
+  /** A symbol that so many have passed is taken for lost, and not for overtaken. */
+  private static final int PASSED_BY = 3;
+
   /** Hears what becomes of packets. */
   interface Outcomes {
     void begun(Flight flight);
@@ -160,6 +163,17 @@ final class OutboundSession {
     kept.forEach(run -> settle(run.from(), run.to(), true));
   }
 
+  /** Gives up the symbols that a report shows to be missing, so that their packets go again. */
+  void giveUpGaps(Frame.Report report) {
+    List<Ranges.Run> kept = Ranges.read(report.kept()).runs();
+    if (!kept.isEmpty()) {
+      // A report with many runs may leave out earlier ones.
+      long from = kept.size() < InboundSession.REPEATED_RUNS ? 0 : kept.getFirst().from();
+      long to = Math.min(report.unsaved(), kept.getLast().to() - PASSED_BY);
+      settle(from, Math.max(from, to), false);
+    }
+  }
+
   /**
    * Gives up the flights whose report is overdue, unless the receiver has just said that it is
    * still saving them. Where no report can ever come, the packets are let go, and their source
@@ -259,8 +273,8 @@ final class OutboundSession {
    * Some unconfirmed symbol must be in the span. Between contacts that are too short for all of it,
    * a relay has time enough to pass it on.
    */
-  Frame.Spare spare(Window window) {
-    return stripes.repair(
+  Frame.Spare spare(Window window, boolean endless) {
+    return stripes.repair(endless &&
         window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
   }
 

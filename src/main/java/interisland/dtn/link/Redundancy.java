@@ -2,8 +2,7 @@ package interisland.dtn.link;
 
 /**
  * How much repair goes to one neighbour: a share of all traffic, which follows the loss reported,
- * and a tail in a lull, which covers the last symbols when no more follow to do so. A short flow
- * gets neither where {@link SpareSchedule spare repair} will follow it, unless a host waits.
+ * and a tail in a lull, which covers the last symbols when no more follow to do so.
  */
 final class Redundancy {
   /** Assumed as each contact opens, since reports take a round trip. */
@@ -23,7 +22,6 @@ final class Redundancy {
   private static final long LULL_MS = 500;
   private static final long SPARE_SPACING_MS = 5;
 
-  private static final long SHORT_FLOW_MS = 5000;
 
   // A tail is paid from an allowance, which traffic and time fill.
   private static final double SHARE_OF_TRAFFIC = 0.06;
@@ -45,20 +43,13 @@ final class Redundancy {
   private int awaitedRepairs;
   private boolean prompt;
   private boolean spared;
-  private boolean idle;
-  private long flowingSince;
 
   void relyOnSpare(boolean rely) {
     spared = rely;
   }
 
-  /** There was nothing to send. */
-  void idled() {
-    idle = true;
-  }
 
   void contactOpened() {
-    idled();
     loss = Math.max(loss, ASSUMED_LOSS);
     evidence = ASSUMPTION_SYMBOLS;
   }
@@ -75,7 +66,7 @@ final class Redundancy {
   }
 
   /** Repairs for each symbol: what the loss takes on average, and a reserve for its bursts. */
-  private double share() {
+  double share() {
     return 1.15 * loss / (1 - loss) + 0.03 + Math.min(0.055, 10 * loss);
   }
 
@@ -86,16 +77,14 @@ final class Redundancy {
     filledAt = now;
   }
 
-  void sourceSent(long now, Packet packet, long roundTripMs, boolean fresh) {
+  /**
+   * @param inLine whether the packet earns its {@link #share} of repairs, besides the tail
+   */
+  void sourceSent(long now, Packet packet, long roundTripMs, boolean fresh, boolean inLine) {
     recentSources[(int) (sources++ % LULL_SYMBOLS)] = now;
     lastSourceAt = now;
     spares = 0;
-    flowingSince = idle ? now : flowingSince;
-    idle = false;
-    if (spared && !packet.awaited() && Math.abs(now - flowingSince) < SHORT_FLOW_MS) {
-      return;
-    }
-    owed += share();
+    owed += inLine ? share() : 0;
     tail = Math.min(MAX_TAIL, Math.max(tail, tailFor(packet, roundTripMs)) + 1);
     awaitedRepairs = packet.awaited() ? MIN_TAIL : awaitedRepairs;
     prompt |= fresh && packet.priority() > Packet.ROUTINE_PRIORITY;

@@ -11,7 +11,7 @@ import java.util.BitSet;
  */
 final class StripeEncoder {
   /** Bounds the work of one repair. */
-  static final int MAX_STRIPE = 256;
+  static final int MAX_STRIPE = 1024;
 
   /** Other stripes make the receiver start again, so their number changes reluctantly. */
   private static final int MIN_STRIPE = 16;

@@ -32,6 +32,9 @@ final class Timing {
   /** A shorter backlog is not worth a look at the plan. */
   private static final int FEWEST_IN_DEEP = 64;
 
+  /** Reports keep up with the packets on a way back that is at most this many times thinner. */
+  private static final int THINNEST_WAY_BACK = 16;
+
   private static final long RECHECK_MS = 60_000;
 
   private final Topology topology;
@@ -109,13 +112,26 @@ final class Timing {
 
   /** Whether the contact back will be open for a while when what leaves now arrives. */
   boolean isAnsweredAtOnce(long now) {
+    return wayBack(now).isPresent();
+  }
+
+  /** Whether the neighbour can tell us within moments what became of a packet that leaves now. */
+  boolean isReportedPromptly(Window out, long now) {
+    return isShort()
+        && out.to().equals(neighbour)
+        && out.endMs() - now > MARGIN_MS
+        && wayBack(now)
+            .filter(back -> back.bitsPerSecond() * THINNEST_WAY_BACK >= out.bitsPerSecond())
+            .isPresent();
+  }
+
+  private Optional<Window> wayBack(long now) {
     long arrival = now + roundTrip / 2;
     return topology
         .routes()
         .plan()
         .current(neighbour, topology.self(), arrival)
-        .filter(back -> back.endMs() - arrival > MARGIN_MS)
-        .isPresent();
+        .filter(back -> back.endMs() - arrival > MARGIN_MS);
   }
 
   /** Empty if the plan has no way there and back. */
