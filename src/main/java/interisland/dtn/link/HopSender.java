@@ -50,6 +50,8 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Probes take at most one part in so many of the link. */
   private static final int PROBE_SHARE = 500;
 
+  private static final long MAX_SHORT_PROBE_PAUSE_MS = 15_000;
+
   /**
    * A notice is repeated to a silent neighbour this seldom, and in one part in so many of the link.
    */
@@ -161,6 +163,9 @@ final class HopSender implements OutboundSession.Outcomes {
     if (unanswered) {
       setSilent(true);
     }
+    if (silent) {
+      backlog.setHold(neighbour, hold(timing, now));
+    }
     schedule.forgetBefore(spared());
     deferred.limitTo(spared());
     behind =
@@ -194,7 +199,9 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean shortHop = timing.isShort();
     if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
       probedAt = now;
-      return invites(window, timing, now) ? new Frame.Invitation() : new Frame.Probe(false);
+      return hold(timing, now) == Backlog.Hold.INVITED
+          ? new Frame.Invitation()
+          : new Frame.Probe(false);
     }
     if (silent) {
       Frame notice = notice(window, timing, now);
@@ -245,12 +252,14 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   /** A long hop sends the reminder at its full rate anyway. */
-  private boolean invites(Window window, Timing timing, long now) {
-    return !answeredOnly
-        && timing.isShort()
-        && window.to().equals(neighbour)
-        && lanes.contains(CustodyQueue.reminders(neighbour))
-        && timing.isAnsweredAtOnce(now);
+  private Backlog.Hold hold(Timing timing, long now) {
+    Window window = timing.window(now).orElse(null);
+    if (window == null || !timing.isShort()) {
+      return Backlog.Hold.NONE;
+    }
+    return !answeredOnly && window.to().equals(neighbour) && timing.isAnsweredAtOnce(now)
+        ? Backlog.Hold.INVITED
+        : Backlog.Hold.PROBED;
   }
 
   /** It may be silent only because its plan has run out, and a notice brings it the next. */
@@ -317,7 +326,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Mission time until a copy or {@link #spare} repair may be due. */
   double waitMs(Window window, Timing timing) {
     double spare = takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
-    return Math.min(spare, copies.waitMs());
+    return silent && timing.isShort() ? spare : Math.min(spare, copies.waitMs());
   }
 
   private boolean takesSpare(Window window, Timing timing) {
@@ -517,15 +526,22 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   private static long probePause(Window window, Timing timing) {
+    long forShare = window.sendingMs(PROBE_SHARE * PROBE_BYTES);
     return Math.max(
         Math.max(timing.clock().during(PROBE_REAL_MS), timing.roundTrip() / 16),
-        window.sendingMs(PROBE_SHARE * PROBE_BYTES));
+        timing.isShort() ? Math.min(MAX_SHORT_PROBE_PAUSE_MS, forShare) : forShare);
+  }
+
+  /** If the neighbour is silent, the next probe leaves at once. */
+  void probeNow() {
+    probedAt = 0;
   }
 
   private void setSilent(boolean now) {
     silent = now;
     if (!silent) {
       repeats.clear();
+      backlog.setHold(neighbour, Backlog.Hold.NONE);
     }
     schedule.setSilent(now);
     backlog.setSilent(neighbour, now);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.FadingAlarms;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Custody;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +96,7 @@ final class StreamState {
     this.offer = offer;
     sharedPayloads = new SharedPayloads(replica.store(), this::keep);
     keyAlarms = new KeyAlarms(replica.alarms());
-    badMessages = new FadingAlarms(replica.alarms(), "bad-letter", Transit.QUIET_MS);
+    badMessages = new FadingAlarms(replica.alarms(), AlarmKind.BAD_LETTER, Transit.QUIET_MS);
   }
 
   void clearOldAlarms() {
@@ -122,6 +124,35 @@ final class StreamState {
     }
   }
 
+  /** Sends a head and a body that {@link SharedBodies} keeps, as if they were one message. */
+  void sendShare(String to, Transport.Channel channel, byte[] head, byte[] body, byte[] digest) {
+    PeerStreams them = correspondents.change(to);
+    PeerStreams.Streams streams = them.on(channel);
+    long first = streams.next;
+    boolean wasSettled = streams.unacknowledged.isEmpty();
+    correspondents.bodies.append(them, channel, head, digest, body.length, PIECE_BYTES);
+    beginWait(them, streams, wasSettled);
+    if (hasKey(them)) {
+      var start = new StreamFrame.Piece(them.outgoingRenewed, channel, first, false, new byte[0]);
+      int count = (int) (streams.next - first);
+      int keyIds = topology.get().keyring().keyIds(to);
+      byte[] reference =
+          Outgoing.referenceToShare(to, keyIds, streamFrame(them, start), count, head, digest);
+      CustodyQueue lane = new CustodyQueue(priority(channel), to, replica.island());
+      long index = custody.addReferences(lane, reference, count);
+      LongStream.range(index, index + count).forEach(each -> offer.accept(lane, each));
+    }
+  }
+
+  private void beginWait(PeerStreams them, PeerStreams.Streams streams, boolean wasSettled) {
+    if (them.unansweredSince == 0) {
+      them.unansweredSince = replica.time();
+    }
+    if (wasSettled) {
+      streams.advanced(replica.time());
+    }
+  }
+
   void pulse(String to, Transport.Channel channel, byte[] message) {
     PeerStreams them = correspondents.change(to);
     StreamFrame.Pulse pulse =
@@ -142,14 +173,9 @@ final class StreamState {
   /** Puts a stream's next fragment in the outbox. It is for the caller to send it. */
   StreamFrame.Piece append(
       PeerStreams them, Transport.Channel channel, byte[] bytes, boolean last) {
-    if (them.unansweredSince == 0) {
-      them.unansweredSince = replica.time();
-    }
     PeerStreams.Streams streams = them.on(channel);
     streams.addFragment(bytes.length + Packet.MAX_BYTES - PIECE_BYTES);
-    if (streams.unacknowledged.size() == 1) {
-      streams.advanced(replica.time());
-    }
+    beginWait(them, streams, streams.unacknowledged.size() == 1);
     return putInOutbox(
         them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }
@@ -207,7 +233,7 @@ final class StreamState {
       replica
           .alarms()
           .raise(
-              "unknown-party",
+              AlarmKind.UNKNOWN_PARTY,
               "post",
               "node " + packet.source() + " writes, but is not in the federation");
       return;
@@ -244,8 +270,7 @@ final class StreamState {
   void deliver(List<Run> runs) {
     budget = Transport.WORK_A_COMMAND;
     runs.forEach(this::receive);
-    List<PeerStreams> ready =
-        correspondents.busy().stream().filter(PeerStreams::hasMessage).toList();
+    List<PeerStreams> ready = correspondents.withMessage();
     for (Transport.Channel channel : BY_PRIORITY) {
       for (PeerStreams each : ready) {
         PeerStreams them = correspondents.change(each.island);
@@ -326,7 +351,7 @@ final class StreamState {
         replica
             .alarms()
             .raise(
-                "old-epoch",
+                AlarmKind.OLD_EPOCH,
                 them.island,
                 "it has met a later epoch of this island, " + streamFrame.theirEpoch());
       }
@@ -495,28 +520,39 @@ final class StreamState {
         body instanceof StreamFrame.Ack
             || (body instanceof StreamFrame.Piece fragment && ASKING.contains(fragment.channel()));
     return new StreamFrame(
-        them.announcedEpoch(), them.theirEpoch, timed ? replica.time() : 0, body);
+        them.announcedEpoch(),
+        them.theirEpoch,
+        timed ? them.timeliness.stamp(replica.time()) : 0,
+        body);
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {
     post(them, priority(fragment.channel()), isAwaited(fragment.channel()), fragment);
   }
 
-  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
-    Topology known = topology.get();
-    if (!known.knows(them.island)) {
+  private boolean hasKey(PeerStreams them) {
+    if (!topology.get().knows(them.island)) {
       replica
           .alarms()
-          .raise("no-key", them.island, "messages wait for it, but no key is listed for it");
+          .raise(
+              AlarmKind.NO_KEY, them.island, "messages wait for it, but no key is listed for it");
+      return false;
+    }
+    replica.alarms().clear(AlarmKind.NO_KEY, them.island);
+    return true;
+  }
+
+  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
+    if (!hasKey(them)) {
       return;
     }
-    replica.alarms().clear("no-key", them.island);
+    Topology known = topology.get();
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
     if (body instanceof StreamFrame.Piece fragment) {
       int keyIds = known.keyring().keyIds(them.island);
       byte[] reference =
           Outgoing.reference(them.island, keyIds, streamFrame(them, fragment), fragment);
-      offer.accept(lane, custody.addReference(lane, reference));
+      offer.accept(lane, custody.addReferences(lane, reference, 1));
     } else {
       long self = known.number(known.self());
       Packet packet =

@@ -3,8 +3,10 @@ package interisland.dtn.stream;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
+import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
+import interisland.base.time.SetBack;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -89,8 +91,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         new Custody(
             replica.store(),
             Custody.MAX_PACKETS,
-            (reference, asSent) ->
-                Outgoing.make(reference, asSent, replica.store(), lastTopology()));
+            (reference, offset, asSent) ->
+                Outgoing.make(reference, offset, asSent, replica.store(), lastTopology()));
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
@@ -154,6 +156,16 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
     }
     mail.pulse(to, channel, message);
+  }
+
+  @Override
+  public boolean keepsBody(byte[] digest) {
+    return correspondents.bodies.has(digest);
+  }
+
+  @Override
+  public byte @Nullable [] keptBody(byte[] digest) {
+    return correspondents.bodies.get(digest);
   }
 
   @Override
@@ -262,6 +274,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       }
 
       @Override
+      public boolean isOutOfReach(String neighbour) {
+        return running != null && running.link.isOutOfReach(neighbour);
+      }
+
+      @Override
       public Set<String> silent() {
         return custody.silent();
       }
@@ -319,6 +336,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     custody.reload();
     correspondents.reload();
     loaded = true;
+  }
+
+  @Override
+  public void setBack(SetBack step) {
+    for (PeerStreams them : List.copyOf(correspondents.all())) {
+      correspondents.change(them.island).timeliness.setBack(step.byMs());
+    }
   }
 
   @Override
@@ -465,7 +489,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       known = new Topology(federation.get(), routes.get(), keyring.get());
       topology = known;
       transit.clearAlarms();
-      replica.alarms().clear("unknown-party", "post");
+      replica.alarms().clear(AlarmKind.UNKNOWN_PARTY, "post");
       if (running != null) {
         running.link.use(known);
       }

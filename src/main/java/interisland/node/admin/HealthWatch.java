@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
@@ -9,6 +10,7 @@ import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ReplicatedLog;
+import interisland.dns.Name;
 import interisland.dtn.stream.TransportStatus;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
@@ -18,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,7 +100,7 @@ public final class HealthWatch {
     for (ClusterStatus.Peer peer : down) {
       found.add(
           new Alarm(
-              "gateway-down",
+              AlarmKind.GATEWAY_DOWN,
               peer.member().name(),
               "it is not heard at %s. Start it, or mend its network. If its machine is gone for good, run `interisland member replace`"
                   .formatted(peer.member().address())));
@@ -105,20 +109,20 @@ public final class HealthWatch {
     if (!down.isEmpty() && 2 * down.size() >= voters) {
       found.add(
           new Alarm(
-              "no-majority",
+              AlarmKind.NO_MAJORITY,
               island,
               "%s hears only %d of the %d gateways, itself included, so it refuses every lookup and update. Bring the others back. If most are lost for good, see `interisland salvage` in docs/guide/runbooks.md"
                   .formatted(node, voters - down.size(), voters)));
     } else if (now - ledMs > CATCH_UP_MS) {
       found.add(
           new Alarm(
-              "no-leader",
+              AlarmKind.NO_LEADER,
               node,
               "it knows of no leader, so updates and new tickets fail. See to any other alarm, and check that TCP passes both ways between the gateways' peer ports"));
     } else if (now - answeredMs > CATCH_UP_MS) {
       found.add(
           new Alarm(
-              "not-answering",
+              AlarmKind.NOT_ANSWERING,
               node,
               "it hears its island, but cannot prove that it is current. That passes once it has caught up. If it stays, check that UDP passes between the peer ports, and that all have one island_secret"));
     }
@@ -141,10 +145,33 @@ public final class HealthWatch {
       TransportStatus post =
           Call.await(here.thenComposeAsync(each -> each.transport().status(), loop), PATIENCE);
       long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
-      links.set(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
+      List<Alarm> found =
+          new ArrayList<>(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
+      found.addAll(judgeSignatures(parts, reach));
+      links.set(found);
     } catch (Refusal busy) {
       LOG.debug("the links were not judged", busy);
     }
+  }
+
+  private List<Alarm> judgeSignatures(Island parts, Reach reach) {
+    List<SignatureExpiry.Signed> signed =
+        SignatureExpiry.own(island, gateway.fence().latest().zones());
+    CompletableFuture<Set<Name>> hidden =
+        CompletableFuture.supplyAsync(
+            () ->
+                signed.stream()
+                    .map(SignatureExpiry.Signed::apex)
+                    .filter(parts.feeds()::isHidden)
+                    .collect(Collectors.toSet()),
+            parts.state().loop());
+    return SignatureExpiry.alarms(
+        signed,
+        Call.await(hidden, PATIENCE)::contains,
+        island,
+        reach.others(),
+        parts.directory().routes(),
+        parts.state().clock().now());
   }
 
   private static long realMs() {

@@ -15,6 +15,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Overrides;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>An own zone is {@linkplain interisland.zone.ZoneInfo#barred barred} exactly while {@link
- * #bars} holds for its apex.
+ * #bars} holds for its apex. So is the zone of the overrides, which the first order to resume
+ * frees.
  */
 public final class OwnSuffixes implements StateModule<Resume> {
   /** All that is stored, but for the outdated zones. */
@@ -67,6 +69,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   private final StateContext replica;
   private final Supplier<Federation> federation;
   private final NavigableSet<Name> outdated = new TreeSet<>();
+  private final LocalApexes local;
   private State state = new State();
 
   /** What the last review saw. A review changes nothing the second time. */
@@ -80,6 +83,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public OwnSuffixes(StateContext replica, Ledger ledger, Supplier<Federation> federation) {
     this.replica = replica;
     this.federation = federation;
+    local = new LocalApexes(replica.store());
     ledger.listen(
         new Ledger.Listener() {
           @Override
@@ -90,8 +94,15 @@ public final class OwnSuffixes implements StateModule<Resume> {
             if (outdated.contains(apex) && ownZone(apex) == null) {
               current(apex);
             }
+            if (local.has(apex) && ownZone(apex) == null) {
+              local.remove(apex);
+            }
           }
         });
+  }
+
+  public LocalApexes local() {
+    return local;
   }
 
   /** Whether nothing at this name may leave the island. */
@@ -121,7 +132,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** Whether the own zone with this apex must miss. */
   public boolean bars(Name apex) {
-    return awaitsResume(apex) || outdated.contains(apex);
+    return apex.equals(Overrides.APEX) && ownZone(apex) == null
+        ? state.paused
+        : awaitsResume(apex) || outdated.contains(apex);
   }
 
   /** Refuses a change to an own zone that {@link #bars} holds for. */
@@ -275,7 +288,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
       }
     }
     for (Name name : order.except()) {
-      if (!awaitsResume(name) || (ownZone(name) == null && !suffixes.contains(name))) {
+      if (!awaitsResume(name)
+          || ((ownZone(name) == null || local.has(name)) && !suffixes.contains(name))) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND, name + " is no suffix or zone that awaits `resume` here");
       }
@@ -307,6 +321,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void reload() {
     byte[] saved = replica.store().get(STATE);
     state = saved == null ? new State() : Cbor.decode(saved, State.class);
+    local.reload();
     outdated.clear();
     byte[] table = Keyspace.SUFFIXES.key(OUTDATED).toBytes();
     Page.walk(replica.store(), table, row -> outdated.add(Name.fromWire(row.key(), table.length)));
@@ -335,14 +350,15 @@ public final class OwnSuffixes implements StateModule<Resume> {
     if (state.paused || !state.awaiting.on().isEmpty()) {
       ownZones()
           .map(Zone::apex)
-          .filter(apex -> awaitsResume(apex) && !isOurs(apex))
+          .filter(apex -> awaitsResume(apex) && !isOurs(apex) && !local.has(apex))
           .toList()
           .forEach(this::outdated);
     }
   }
 
   private void barZones() {
-    for (Zone zone : ownZones().toList()) {
+    Zone overrides = Overrides.zone(replica.zones().snapshot());
+    for (Zone zone : Stream.concat(ownZones(), Stream.ofNullable(overrides)).toList()) {
       if (zone.info().barred() != bars(zone.apex())) {
         replica.zones().bar(zone.apex(), !zone.info().barred());
       }
