@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,7 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Moves packets between one party's custody and its neighbours'. Every node of the party receives;
@@ -77,6 +79,9 @@ public final class Link {
    */
   private static final int MAX_ASTRAY = 512;
 
+  /** Idle neighbours that are tidied in turn, each time. */
+  private static final int TIDIED_IN_TURN = 64;
+
   /** Symbols that all large spans hold together: about 180 MB. */
   private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
 
@@ -87,7 +92,13 @@ public final class Link {
   private final Outages outages;
   private final Backlog backlog;
   private final BundleFraming envelopes;
-  private final Map<String, Neighbour> neighbours = new TreeMap<>();
+  private final NavigableMap<String, Neighbour> neighbours = new TreeMap<>();
+
+  /**
+   * The neighbours that were visited or heard since the last {@link #tidy}, or hold much memory.
+   */
+  private final Set<Neighbour> untidy = new LinkedHashSet<>();
+
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
@@ -96,6 +107,7 @@ public final class Link {
   private Topology topology;
   private Progress progress = Progress.none();
   private List<String> reportedSilent = List.of();
+  private String lastTidied = "";
   private boolean leading;
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
@@ -238,6 +250,7 @@ public final class Link {
       return Optional.empty();
     }
     Neighbour neighbour = neighbour(opened.neighbour());
+    untidy.add(neighbour);
     try {
       neighbour.receive(opened.frame(), opened.tag(), datagram.length, now);
     } catch (MalformedException e) {
@@ -402,6 +415,7 @@ public final class Link {
 
   /** Returns whether anything can be sent to the neighbour. */
   private boolean prepare(Neighbour neighbour, long now) {
+    untidy.add(neighbour);
     List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
       neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
@@ -485,14 +499,18 @@ public final class Link {
     long now = node.clock().now();
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
-    neighbours
-        .values()
-        .forEach(
-            neighbour ->
-                neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
-    neighbours.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
+      lastTidied =
+          Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
+      untidy.add(neighbour(lastTidied));
+    }
+    for (Neighbour neighbour : untidy) {
+      neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
+      neighbour.sender.closeFlight();
+      watchLoss(neighbour);
+    }
+    untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
-    neighbours.values().forEach(this::watchLoss);
     if (leading) {
       reportProgress();
       backlog.retryUnrouted();
@@ -514,11 +532,7 @@ public final class Link {
   }
 
   private void shareMemory() {
-    List<Span> large =
-        neighbours.values().stream()
-            .flatMap(each -> Stream.concat(each.sender.spans(), each.receiver.spans()))
-            .filter(span -> span.size() >= Encoder.MAX_WINDOW)
-            .toList();
+    List<Span> large = untidy.stream().flatMap(Neighbour::largeSpans).toList();
     large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
   }
 

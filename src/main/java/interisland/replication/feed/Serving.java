@@ -117,7 +117,6 @@ final class Serving {
     FeedSubscriber.State state = new FeedSubscriber.State();
     state.session = session;
     state.patterns = open.patterns();
-    state.placeless = before != null && before.state.opening && before.state.placeless;
     state.epoch = open.epoch() == SignedHeartbeat.NO_EPOCH ? feed.epoch() : open.epoch();
     state.beat = open.epoch() == SignedHeartbeat.NO_EPOCH ? Cursor.NONE : open.beat();
     state.heardAt = context.replica().time();
@@ -234,6 +233,9 @@ final class Serving {
 
   void acknowledge(Feed feed, FeedSubscriber subscriber, Control.Acknowledge acknowledge) {
     context.spendOnZones(acknowledge.zones().size());
+    if (!acknowledge.zones().isEmpty()) {
+      subscriber.state.behindSince = 0;
+    }
     for (Control.Progress progress : acknowledge.zones()) {
       Cursor cursor = subscriber.cursors.get(progress.id());
       if (cursor != null && !cursor.forked()) {
@@ -386,11 +388,6 @@ final class Serving {
     if (zone == null) {
       return;
     }
-    if (served.stream().anyMatch(each -> each.state.opening && each.state.placeless)) {
-      // Its place is forgotten until its positions have come, so no history may go.
-      served.forEach(subscriber -> subscriber.due.add(id));
-      return;
-    }
     Name apex = zone.apex();
     long head = zone.head().sequence();
     long floor = head;
@@ -407,6 +404,9 @@ final class Serving {
       }
       if (cursor.spot().owesCopy() || sent < head) {
         subscriber.due.add(id);
+      }
+      if (subscriber.state.behindSince == 0 && cursor.behindFrom() < head) {
+        subscriber.state.behindSince = context.replica().time();
       }
       copyOwed |= cursor.spot().owesCopy();
       floor = Math.min(floor, cursor.keptFrom());
