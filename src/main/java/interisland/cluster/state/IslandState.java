@@ -20,6 +20,8 @@ import interisland.zone.ZoneDigest;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -183,7 +185,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
       if (subject.commands().isInstance(command)) {
         return new ByteWriter()
             .u8(subject.keyspace().code())
-            .u64(clock().elapsed())
+            .u64(clock().ownElapsed())
             .raw(Cbor.encode(command))
             .toBytes();
       }
@@ -253,8 +255,8 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
-  public void check(Path file) {
-    ZoneTables.check(file);
+  public void check(Path file, InputStream bytes) throws IOException {
+    ZoneTables.check(file, bytes);
   }
 
   private void flush() {
