@@ -227,7 +227,10 @@ final class HopSender implements OutboundSession.Outcomes {
     if (tail != null) {
       return tail;
     }
-    Frame owed = !isAwaited() && deferred.isDue(window, now, redundancy.share()) ? spare(window, false) : null;
+    Frame owed =
+        !isAwaited() && deferred.isDue(window, now, redundancy.share())
+            ? spare(window, false)
+            : null;
     if (owed != null) {
       return owed;
     }
@@ -311,7 +314,9 @@ final class HopSender implements OutboundSession.Outcomes {
       }
       if (turn < before + session.unconfirmed()) {
         session.recall(custody);
-        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window, endless);
+        return turn < before + session.uncoded()
+            ? session.repeat(custody)
+            : session.spare(window, endless);
       }
       before += session.unconfirmed();
     }

@@ -274,8 +274,9 @@ final class OutboundSession {
    * a relay has time enough to pass it on.
    */
   Frame.Spare spare(Window window, boolean endless) {
-    return stripes.repair(endless &&
-        window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+    return stripes.repair(
+        endless
+            && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
   }
 
   long unconfirmed() {

@@ -22,7 +22,6 @@ final class Redundancy {
   private static final long LULL_MS = 500;
   private static final long SPARE_SPACING_MS = 5;
 
-
   // A tail is paid from an allowance, which traffic and time fill.
   private static final double SHARE_OF_TRAFFIC = 0.06;
   private static final double SHARE_OF_IDLE_LINK = 0.002;
@@ -47,7 +46,6 @@ final class Redundancy {
   void relyOnSpare(boolean rely) {
     spared = rely;
   }
-
 
   void contactOpened() {
     loss = Math.max(loss, ASSUMED_LOSS);

@@ -1,5 +1,4 @@
 package interisland.replication.feed;
-import interisland.zone.Zones;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -124,8 +124,12 @@ record Giving(Context context, Registry registry) {
   private boolean cutsZone(Name suffix, boolean alone) {
     Deeds deeds = registry.topology().deeds();
     Zones zones = context.editor().snapshot();
- Zone above = zones.enclosing(suffix);
- while (above != null && context.suffixes().local().has(above.apex()) && !above.apex().isRoot()) { above = zones.enclosing(above.apex().parent()); }
+    Zone above = zones.enclosing(suffix);
+    while (above != null
+        && context.suffixes().local().has(above.apex())
+        && !above.apex().isRoot()) {
+      above = zones.enclosing(above.apex().parent());
+    }
     return above != null
         && above.whole()
         && isCurrent(above)
@@ -134,8 +138,7 @@ record Giving(Context context, Registry registry) {
   }
 
   private boolean isCurrent(Zone zone) {
-    return context.isHeldByDeed(zone)
-        && !context.suffixes().isOutdated(zone.apex());
+    return context.isHeldByDeed(zone) && !context.suffixes().isOutdated(zone.apex());
   }
 
   private List<Zone> currentZones(Predicate<Name> goes) {

@@ -1,18 +1,12 @@
 package interisland.zone.delta;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Compression;
-import interisland.base.codec.MalformedException;
 import java.util.Arrays;
 
 /** A script's fields as they are written, one stream for each {@link Column}. */
 final class Columns {
-  /** The most that packed columns may expand to. */
-  private static final int MAX_BYTES = Edits.MAX_BYTES;
-
-  private static final int FORMAT = 1;
   private static final int LEVEL = 16;
   private static final int LARGE_LEVEL = 9;
   private static final int LARGE_BYTES = 1 << 20;
@@ -52,47 +46,23 @@ final class Columns {
     }
   }
 
+  /** Packs a part of a zone's copy, where the time to read it counts for more than its size. */
   byte[] pack() {
-    ByteWriter out = new ByteWriter().u8(FORMAT);
-    for (ByteWriter stream : streams) {
-      byte[] plain = stream.toBytes();
-      byte[] packed =
-          plain.length < WORTH_COMPRESSING
-              ? plain
-              : Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
-      if (packed.length < plain.length) {
-        out.varint(plain.length * 2L + 1).sized(packed);
-      } else {
-        out.varint(plain.length * 2L).raw(plain);
-      }
-    }
-    return out.toBytes();
+    return PackedColumns.pack(fields(), Columns::compress, false);
+  }
+
+  /** Packs transactions in as few bytes as it can. */
+  byte[] packTightly() {
+    return PackedColumns.pack(fields(), Columns::compress, true);
   }
 
   byte[][] fields() {
     return Arrays.stream(streams).map(ByteWriter::toBytes).toArray(byte[][]::new);
   }
 
-  static byte[][] unpack(byte[] packed) {
-    ByteReader in = new ByteReader(packed);
-    int format = in.u8();
-    if (format != FORMAT) {
-      throw new MalformedException("records are encoded in format " + format + ", not " + FORMAT);
-    }
-    return Compression.run("a column does not decompress", () -> unpack(in));
-  }
-
-  private static byte[][] unpack(ByteReader in) {
-    byte[][] streams = new byte[Column.COUNT][];
-    int room = MAX_BYTES;
-    try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
-      for (int column = 0; column < streams.length; column++) {
-        int header = in.count(room * 2 + 1);
-        int length = header / 2;
-        room -= length;
-        streams[column] = header % 2 == 0 ? in.raw(length) : zstd.decompress(in.sized(), length);
-      }
-    }
-    return streams;
+  private static byte[] compress(byte[] plain) {
+    return plain.length < WORTH_COMPRESSING
+        ? plain
+        : Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
   }
 }

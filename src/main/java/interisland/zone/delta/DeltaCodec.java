@@ -17,11 +17,11 @@ public final class DeltaCodec {
   public static byte[] encode(List<? extends Scripted> steps) {
     Columns columns = new Columns();
     steps.forEach(step -> columns.append(step.script()));
-    return columns.pack();
+    return columns.packTightly();
   }
 
   public static ScriptReader open(byte[] encoded) {
-    return new ScriptReader(Columns.unpack(encoded));
+    return new ScriptReader(PackedColumns.unpack(encoded));
   }
 
   /** Reads one script as history keeps it. */

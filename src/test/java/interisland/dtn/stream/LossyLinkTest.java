@@ -7,7 +7,6 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
@@ -84,7 +83,6 @@ class LossyLinkTest {
 
   /** The link could carry 20 of these messages in under 30 s. */
   @Test
-  @KnownBug("K100")
   void aLinkThatCarriesFarLessThanPlannedIsStillUsedWell() {
     space.link("a", "b", ALWAYS, 2_000_000, 100, Noise.NONE).publish();
     Space real = new Space(1, 1).link("a", "b", ALWAYS, 128_000, 100, Noise.NONE);
