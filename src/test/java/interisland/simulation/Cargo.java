@@ -62,7 +62,12 @@ final class Cargo {
     double loss =
         contacts.stream()
             .filter(each -> leg(each).equals(leg))
-            .mapToDouble(each -> 1 - (1 - each.noise().loss()) * (1 - each.noise().fades().share()))
+            .mapToDouble(
+                each ->
+                    1
+                        - (1 - each.noise().loss())
+                            * (1 - each.noise().fades().share())
+                            * shareOfRate(each))
             .min()
             .orElseThrow();
     long sent = (long) (bytes.getOrDefault(leg, 0L) * FRAMING / (1 - loss));
@@ -71,6 +76,11 @@ final class Cargo {
         .carry(leg.from(), leg.to(), world.now(), sent)
         .map(hop -> (long) ((hop.arrivalMs() - world.now()) / world.speed))
         .orElse(0L);
+  }
+
+  private static double shareOfRate(NoisyContact noisy) {
+    return Math.min(
+        1, (double) noisy.noise().modem().bitsPerSecond() / noisy.contact().bitsPerSecond());
   }
 
   private boolean isOnlyWay(Leg leg, String origin, Site site) {

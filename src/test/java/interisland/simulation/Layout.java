@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.node.config.Scenario.Fades;
+import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Genesis.OwnZone;
@@ -224,7 +225,8 @@ final class Layout {
                 random.nextInt(1, 6),
                 random.nextDouble(0.1),
                 random.nextDouble(0.2),
-                fades(new SplittableRandom(every)));
+                fades(new SplittableRandom(every)),
+                Modem.AS_PLANNED);
     long bitsPerSecond = (long) (random.nextInt(500_000, 3_000_000) / blueprint.speed);
     blueprint.link(
         one,
@@ -232,7 +234,14 @@ final class Layout {
         hours,
         bitsPerSecond,
         random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900),
-        noise);
+        noise.through(modem(new SplittableRandom(every + 1), bitsPerSecond)));
+  }
+
+  /** One link in four carries less than planned, and one in six drops large datagrams. */
+  private static Modem modem(RandomGenerator own, long planned) {
+    return new Modem(
+        own.nextInt(4) == 0 ? own.nextLong(planned / 3, planned) : planned,
+        own.nextInt(6) == 0 ? own.nextInt(576, 1421) : Modem.AS_PLANNED.mtu());
   }
 
   /** Half of the noisy links fade too, for 0.3 s or up to half a second of the nodes' timers. */

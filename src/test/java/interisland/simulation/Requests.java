@@ -6,6 +6,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dtn.bundle.Bundle;
+import interisland.dtn.bundle.Reassembler;
 import interisland.dtn.link.MulticastPacket;
 import interisland.dtn.link.Packet;
 import interisland.federation.trust.CheapCurves;
@@ -61,6 +62,7 @@ final class Requests {
   private final World world;
   private final Model model;
   private final Referee referee;
+  private final Reassembler fragments = new Reassembler();
   private final Map<String, List<PartyKey>> keys = new HashMap<>();
   private final Map<String, Keyring> keyrings = new HashMap<>();
   private final Map<Stream, NavigableMap<Long, byte[]>> pieces = new HashMap<>();
@@ -96,7 +98,12 @@ final class Requests {
   }
 
   private void read(String sender, byte[] datagram) {
-    ByteReader frame = new ByteReader(Bundle.decode(datagram).payload());
+    fragments
+        .accept(Bundle.decode(datagram))
+        .ifPresent(whole -> read(sender, new ByteReader(whole.payload())));
+  }
+
+  private void read(String sender, ByteReader frame) {
     if (!PACKET_FRAMES.contains(frame.u8())) {
       return;
     }

@@ -97,7 +97,7 @@ public enum AlarmKind {
           + " a hub), is a minute overdue. This finds a cut beyond a relay",
       "Check that island and the links to it"),
   LINK_LOSSY(
-      "Over half of 2,048 packets to a neighbour were lost, with hundreds still to be"
+      "The link to a neighbour carries under half of the plan's rate, or over half of 2,048 packets to it were lost, with hundreds still to be"
           + " delivered. It clears with a better sample, or once little is left and most packets"
           + " arrive",
       "Check the link, and whether the plan's rate is too high for it"),

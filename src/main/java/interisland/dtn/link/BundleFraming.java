@@ -11,6 +11,7 @@ import interisland.dtn.bundle.Reassembler;
 import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
@@ -32,6 +33,14 @@ final class BundleFraming {
   static final int MAX_PACKET_BYTES = 1500;
 
   static final int IP_AND_UDP_BYTES = 28;
+  static final int MAX_DATAGRAM_BYTES = MAX_PACKET_BYTES - IP_AND_UDP_BYTES;
+
+  /** The most that a bundle adds to a packet. */
+  static final int OVERHEAD_BYTES = MAX_DATAGRAM_BYTES - Packet.MAX_BYTES;
+
+  /** A fragment's offset and total length. */
+  private static final int FRAGMENT_BYTES = 6;
+
   private static final int SERVICE = 1;
 
   /** Spare repair has a service of its own, so that it can be told from other bundles. */
@@ -63,6 +72,16 @@ final class BundleFraming {
 
   byte[] wrap(Topology topology, Keyring voice, String neighbour, Frame frame, long now) {
     byte[] body = frame.toBytes();
+    if (frame instanceof Frame.SizeProbe(int bytes)) {
+      int excess =
+          wrap(topology, voice, neighbour, frame, Arrays.copyOf(body, bytes), now).length - bytes;
+      body = Arrays.copyOf(body, bytes - excess);
+    }
+    return wrap(topology, voice, neighbour, frame, body, now);
+  }
+
+  private byte[] wrap(
+      Topology topology, Keyring voice, String neighbour, Frame frame, byte[] body, long now) {
     byte[] tag = voice.mac(neighbour, body, 0, body.length);
     Creation created =
         frame instanceof Frame.Lone
@@ -77,6 +96,14 @@ final class BundleFraming {
             LIFETIME_MS,
             new ByteWriter().raw(body).raw(tag).toBytes())
         .encode();
+  }
+
+  /** A bundle as the fewest fragments of about equal size that fit datagrams of so many bytes. */
+  static List<byte[]> split(byte[] whole, int datagramBytes) {
+    Bundle bundle = Bundle.decode(whole);
+    int payload = bundle.payload().length;
+    int count = Math.ceilDiv(payload, datagramBytes - FRAGMENT_BYTES - (whole.length - payload));
+    return bundle.split(Math.ceilDiv(payload, count)).stream().map(Bundle::encode).toList();
   }
 
   private Creation create(long now) {

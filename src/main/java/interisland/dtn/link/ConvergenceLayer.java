@@ -6,12 +6,25 @@ import interisland.dtn.bundle.Bundle;
 /** Carries datagrams to neighbouring parties, or loses them. The link loop calls it. */
 @FunctionalInterface
 public interface ConvergenceLayer {
+  /** A keepalive is so many zeros (RFC 7122). */
+  int KEEPALIVE_BYTES = 4;
+
   /** Never blocks. */
   void send(String party, byte[] datagram);
 
   /** Sends what answers that party, which must reach the very node that was last heard. */
   default void answer(String party, byte[] datagram) {
     send(party, datagram);
+  }
+
+  /** Whether a NAT may lie between us and that party, and forget us while we send nothing. */
+  default boolean needsKeepalives(String party) {
+    return false;
+  }
+
+  /** Sends a keepalive. */
+  default void keepAlive(String party) {
+    send(party, new byte[KEEPALIVE_BYTES]);
   }
 
   /** That party does not answer, so try another of its addresses if it has any. */

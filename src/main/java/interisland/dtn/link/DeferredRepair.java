@@ -10,7 +10,7 @@ import interisland.federation.plan.Window;
  */
 final class DeferredRepair {
   /** A loss holds up the messages behind it for this long at most. */
-  private static final long MAX_DEFERRAL_MS = 90_000;
+  static final long MAX_DEFERRAL_MS = 90_000;
 
   /** Every packet is then still in the span at the next interruption but one. */
   private static final int MAX_PACKETS = Span.MAX_SYMBOLS / 3;

@@ -78,10 +78,13 @@ sealed interface Frame {
    *
    * @param arrived how many symbols came by themselves
    * @param missed how many did not, outages aside
+   * @param seen one more than the highest symbol that came by itself, or 0
+   * @param seenAt when that came, by the receiver's clock
    * @param unsaved the lowest symbol that has come and is not yet durable, or {@link Ranges#LIMIT}
    * @param kept durable symbols, as {@link Ranges}
    */
-  record Report(int session, long arrived, long missed, long unsaved, byte[] kept)
+  record Report(
+      int session, long arrived, long missed, long seen, long seenAt, long unsaved, byte[] kept)
       implements Frame {}
 
   /** Asks a silent neighbour for a sign of life, or gives one. */
@@ -92,6 +95,12 @@ sealed interface Frame {
    * that.
    */
   record Invitation() implements Frame {}
+
+  /** Its bundle is padded to so many bytes, and never split. */
+  record SizeProbe(int bytes) implements Frame {}
+
+  /** A {@link SizeProbe} of so many bytes has come. */
+  record SizeAnswer(int bytes) implements Frame {}
 
   /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
   record News(List<Outage> outages) implements Frame {}
@@ -126,11 +135,15 @@ sealed interface Frame {
               .u32(report.session())
               .varint(report.arrived())
               .varint(report.missed())
+              .varint(report.seen())
+              .varint(report.seenAt())
               .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
               .raw(report.kept());
       case Probe probe -> out.u8(HEAD | (probe.answer() ? 4 : 3));
       case Invitation _ -> out.u8(HEAD | 8);
       case News news -> write(news.outages(), out.u8(HEAD | 5));
+      case SizeProbe probe -> out.u8(HEAD | 11).u16(probe.bytes());
+      case SizeAnswer answer -> out.u8(HEAD | 12).u16(answer.bytes());
       case Query _ -> out.u8(HEAD | 6);
     }
     return out.toBytes();
@@ -172,7 +185,15 @@ sealed interface Frame {
       case 0 -> source(in);
       case 1 ->
           new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
-      case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
+      case 2 ->
+          new Report(
+              in.u32(),
+              Ranges.number(in),
+              Ranges.number(in),
+              Ranges.number(in),
+              Ranges.number(in),
+              unsaved(in),
+              rest(in));
       case 3 -> new Probe(false);
       case 4 -> new Probe(true);
       case 5 -> new News(outages(new ByteReader(rest(in))));
@@ -181,6 +202,8 @@ sealed interface Frame {
       case 8 -> new Invitation();
       case 9 -> new Lone(source(in));
       case 10 -> new Once(source(in));
+      case 11 -> new SizeProbe(in.u16());
+      case 12 -> new SizeAnswer(in.u16());
       default -> null;
     };
   }

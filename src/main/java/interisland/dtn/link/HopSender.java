@@ -22,6 +22,9 @@ final class HopSender implements OutboundSession.Outcomes {
   /** On a short hop, so few packets get little repair until their report is late. */
   private static final int FEW = 32;
 
+  /** With fewer packets to deliver, a slow link is worth no alarm. */
+  private static final int MANY = 256;
+
   /** Allows a receiver to make a packet durable. */
   private static final long REPORT_REAL_MS = 100;
 
@@ -59,6 +62,14 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private static final int REPEAT_SHARE = 20;
 
+  /** A short hop that has answered nothing for this long, and so many packets' time, is silent. */
+  private static final long PATIENCE_MS = 15_000;
+
+  private static final long PATIENCE_REAL_MS = 3000;
+  private static final int PATIENCE_PACKETS = 4;
+
+  final RateFinder rate = new RateFinder();
+  final SizeFinder size = new SizeFinder();
   private final String neighbour;
   private final Custody custody;
   private final Backlog backlog;
@@ -94,6 +105,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long reminderTurn;
   private long answeredAt;
 
+  private long expectantSince = Long.MAX_VALUE;
   private long probedAt;
   private long resent;
   private boolean silent;
@@ -153,9 +165,16 @@ final class HopSender implements OutboundSession.Outcomes {
     lanes = waiting;
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
-    boolean unanswered = false;
+    timing.setRealRate(rate.isBelowPlan() ? rate.bitsPerSecond() : Long.MAX_VALUE);
+    boolean unanswered = isOutOfPatience(timing, now);
+    if (unanswered) {
+      sessions.values().forEach(OutboundSession::giveUpAll);
+    }
     for (OutboundSession session : sessions.values()) {
-      boolean expired = session.expire(timing, now, answeredAt, busy);
+      boolean repairFollows = session.equals(uncoded) && reliesOnSpare && !busy;
+      boolean expired =
+          session.expire(
+              timing, now, answeredAt, busy, repairFollows ? DeferredRepair.MAX_DEFERRAL_MS : 0);
       doubted |= expired;
       unanswered |= expired && !session.equals(pulses);
     }
@@ -173,6 +192,23 @@ final class HopSender implements OutboundSession.Outcomes {
             && (current.isBehindBy(MAX_BEHIND, timing, now)
                 || uncoded.isBehindBy(MAX_BEHIND, timing, now));
     return unanswered;
+  }
+
+  /** On a thin link, the wait for any one report is minutes long. */
+  private boolean isOutOfPatience(Timing timing, long now) {
+    Window window =
+        timing.window(now).filter(open -> open.isOpen(now)).map(rate::limit).orElse(null);
+    if (window == null
+        || unconfirmed() == pulses.unconfirmed()
+        || !timing.isReportedPromptly(window, now)) {
+      expectantSince = Long.MAX_VALUE;
+      return false;
+    }
+    expectantSince = Math.min(expectantSince, now);
+    return now - Math.max(expectantSince, answeredAt)
+        > PATIENCE_MS
+            + timing.clock().during(PATIENCE_REAL_MS)
+            + window.sendingMs(PATIENCE_PACKETS * BundleFraming.MAX_PACKET_BYTES);
   }
 
   private boolean isOurs(OutboundSession session) {
@@ -209,6 +245,10 @@ final class HopSender implements OutboundSession.Outcomes {
         return notice;
       }
     }
+    Frame sizeProbe = size.probe();
+    if (sizeProbe != null) {
+      return sizeProbe;
+    }
     Frame copy = copies.next();
     if (copy != null) {
       return copy;
@@ -237,6 +277,9 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean ending = !shortHop && !lastWasUncoded && isEnding(window, now);
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
     Frame source = ending || inheritedFirst ? null : source(window, timing, now);
+    if (source instanceof Frame.Source flowing && window.to().equals(neighbour)) {
+      rate.packetSent(flowing, window, timing, now);
+    }
     if (source != null) {
       return source;
     }
@@ -343,8 +386,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   void report(Frame.Report report, Timing timing, long now) {
-    answered(now);
-    answeredOnly = false;
+    rate.report(report, timing);
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
       session.report(report, now);
@@ -352,9 +394,16 @@ final class HopSender implements OutboundSession.Outcomes {
         session.giveUpGaps(report);
       }
     }
+    answered(now);
+    answeredOnly = false;
   }
 
   void answered(long now) {
+    int datagramBytes = size.datagramBytes();
+    size.answered(now);
+    if (silent || size.datagramBytes() < datagramBytes) {
+      rate.lossExplained();
+    }
     answeredOnly |= silent;
     answeredAt = now;
     doubted = false;
@@ -366,6 +415,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   void clockStepped(long forwardMs) {
+    expectantSince = Long.MAX_VALUE;
     sessions.values().forEach(session -> session.clockStepped(forwardMs));
   }
 
@@ -395,6 +445,10 @@ final class HopSender implements OutboundSession.Outcomes {
 
   boolean losesMost(long now) {
     return shown.losesMost(unconfirmed() + queued(), now);
+  }
+
+  boolean isSlowerThanPlanned() {
+    return rate.isUnderHalfOfPlan() && unconfirmed() + queued() > MANY;
   }
 
   boolean isSilent() {
@@ -566,6 +620,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   @Override
   public void released(CustodyQueue lane, long from, long to) {
+    rate.confirmed(to - from);
     progress.get().released().add(new Progress.Release(lane, from, to));
   }
 
@@ -573,6 +628,15 @@ final class HopSender implements OutboundSession.Outcomes {
   public void overdue(CustodyQueue lane, long from, long to) {
     resent += to - from;
     backlog.offer(lane, from, to);
+  }
+
+  @Override
+  public void settled(int largestBytes, long sentAt, boolean confirmed) {
+    if (confirmed) {
+      size.confirmed(largestBytes, sentAt);
+    } else {
+      size.lost(largestBytes, sentAt);
+    }
   }
 
   @Override

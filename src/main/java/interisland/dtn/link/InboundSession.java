@@ -46,6 +46,7 @@ final class InboundSession {
   private @Nullable Decoder decoder;
   private long floor;
   private long expected = -1;
+  private long seenAt;
   private long arrived;
   private long missed;
   private long unreported = Ranges.LIMIT;
@@ -75,6 +76,7 @@ final class InboundSession {
       missed--; // it was only overtaken
       arrived++;
     }
+    seenAt = sequence >= expected ? now : seenAt;
     expected = Math.max(expected, sequence + 1);
     take(source, now);
   }
@@ -185,7 +187,13 @@ final class InboundSession {
     news = advanced && !part.isEmpty();
     reportedAt = now;
     return new Frame.Report(
-        session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);
+        session,
+        arrived,
+        missed,
+        Math.max(0, expected),
+        seenAt,
+        Math.min(unsaved.first(), part.first()),
+        bytes);
   }
 
   long reportedAt() {

@@ -309,6 +309,9 @@ public final class Link {
   }
 
   private void activateAll() {
+    topology.routes().plan().neighbours(topology.self()).stream()
+        .filter(name -> node.wire().needsKeepalives(name) && topology.knows(name))
+        .forEach(name -> untidy.add(neighbour(name)));
     neighbours.values().stream().filter(Neighbour::hasWork).forEach(each -> activate(each, 0));
     tickIn(0);
   }
@@ -442,7 +445,7 @@ public final class Link {
 
   /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
   private long sendOne(Neighbour neighbour, long now) {
-    Window window = neighbour.timing.window(now).orElse(null);
+    Window window = neighbour.timing.window(now).map(neighbour.sender.rate::limit).orElse(null);
     if (window == null) {
       return POLL_MS;
     }
@@ -483,10 +486,12 @@ public final class Link {
   private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
-      byte[] datagram = envelopes.wrap(topology, voice, neighbour.name, frame, now);
-      neighbour.sent(frame, datagram.length);
-      datagrams.add(datagram);
+      byte[] bundle = envelopes.wrap(topology, voice, neighbour.name, frame, now);
+      SizeFinder size = neighbour.sender.size;
+      boolean whole = frame instanceof Frame.SizeProbe || !size.splits(bundle.length);
+      datagrams.addAll(whole ? List.of(bundle) : BundleFraming.split(bundle, size.datagramBytes()));
     }
+    datagrams.forEach(datagram -> neighbour.sent(frame, datagram.length, now));
     return datagrams;
   }
 
@@ -508,6 +513,7 @@ public final class Link {
       neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
       neighbour.sender.closeFlight();
       watchLoss(neighbour);
+      keepAlive(neighbour, now);
     }
     untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
@@ -518,8 +524,25 @@ public final class Link {
     }
   }
 
+  private void keepAlive(Neighbour neighbour, long now) {
+    if (leading && node.wire().needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
+      if (neighbour.checkKeepalive(now)) {
+        node.wire().keepAlive(neighbour.name);
+      } else if (neighbour.keepalive.owesHail()) {
+        activate(neighbour, 0);
+      }
+    }
+  }
+
   private void watchLoss(Neighbour neighbour) {
-    if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
+    if (neighbour.sender.isSlowerThanPlanned() && topology.knows(neighbour.name)) {
+      node.alarms()
+          .raise(
+              LOSSY,
+              neighbour.name,
+              "the link to it carries under half of the plan's rate, so messages are late. Check"
+                  + " the link, or lower that rate");
+    } else if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
       node.alarms()
           .raise(
               LOSSY,

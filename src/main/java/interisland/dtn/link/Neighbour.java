@@ -16,6 +16,7 @@ final class Neighbour {
 
   final String name;
   final HopReceiver receiver;
+  final Keepalive keepalive = new Keepalive();
   HopSender sender;
   Timing timing;
   private final Outages outages;
@@ -24,6 +25,7 @@ final class Neighbour {
   private long receivedBytes;
   private long heardAt;
   private byte[] lastTag = {};
+  private int sizeToAnswer;
 
   Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
     this.outages = outages;
@@ -55,6 +57,8 @@ final class Neighbour {
       case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(now);
       case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
+      case Frame.SizeProbe(int probed) -> sizeToAnswer = probed;
+      case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.News news -> outages.heard(name, news.outages());
       case Frame.Query _ -> outages.asked(name);
     }
@@ -62,7 +66,12 @@ final class Neighbour {
 
   /** What should leave next in this open window, if anything. */
   @Nullable Frame next(Window window, long now, double spareShare) {
-    Frame first = outages.next(name);
+    if (sizeToAnswer > 0) {
+      Frame answer = new Frame.SizeAnswer(sizeToAnswer);
+      sizeToAnswer = 0;
+      return answer;
+    }
+    Frame first = keepalive.takeHail() ? new Frame.Probe(false) : outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
     first = first != null ? first : sender.next(window, timing, now, spareShare >= RELIABLE_SHARE);
     return first != null ? first : sender.spare(window, timing, spareShare);
@@ -87,7 +96,25 @@ final class Neighbour {
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
 
-  void sent(Frame frame, int bytes) {
+  /** Returns whether an empty datagram is due, which then counts as sent. */
+  boolean checkKeepalive(long now) {
+    boolean due =
+        timing
+                .window(now)
+                .filter(window -> window.to().equals(name) && Keepalive.isNeededIn(window, now))
+                .isPresent()
+            && timing.isAnsweredAtOnce(now)
+            && keepalive.check(timing.clock(), heardAt);
+    if (due) {
+      keepalive.sent(now);
+      sentBytes += ConvergenceLayer.KEEPALIVE_BYTES;
+    }
+    return due;
+  }
+
+  void sent(Frame frame, int bytes, long now) {
+    keepalive.bundleSent(now);
+    sender.rate.datagramSent(bytes + BundleFraming.IP_AND_UDP_BYTES);
     sentBytes += bytes;
     spareBytes += frame instanceof Frame.Spare ? bytes : 0;
   }
@@ -102,7 +129,7 @@ final class Neighbour {
   }
 
   boolean hasWork() {
-    return receiver.hasWork() || sender.hasWork();
+    return receiver.hasWork() || sender.hasWork() || sizeToAnswer > 0 || keepalive.owesHail();
   }
 
   NeighbourStatus status() {
@@ -115,6 +142,8 @@ final class Neighbour {
         spareBytes,
         receivedBytes,
         sender.loss(),
+        sender.rate.bitsPerSecond(),
+        sender.size.datagramBytes(),
         heardAt,
         sender.isSilent());
   }

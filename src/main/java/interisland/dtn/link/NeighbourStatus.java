@@ -11,6 +11,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param resentPackets given up as lost and queued again
  * @param spareBytes the part of those sent that was spare repair
  * @param loss the share of datagrams that repair is now sized for
+ * @param bitsPerSecond the rate that the link was found to carry, up to the plan's
+ * @param datagramBytes the largest datagram that is sent, without its IP and UDP headers
  * @param heardAt the mission time of its last bundle, or 0
  * @param silent whether it is taken for dead, and routed round
  */
@@ -23,5 +25,7 @@ public record NeighbourStatus(
     long spareBytes,
     long receivedBytes,
     double loss,
+    @JsonProperty("bits_per_s") long bitsPerSecond,
+    int datagramBytes,
     long heardAt,
     boolean silent) {}

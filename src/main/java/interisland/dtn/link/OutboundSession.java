@@ -37,6 +37,9 @@ final class OutboundSession {
 
     /** So many more have come by themselves, and so many more have not. */
     void observed(long arrived, long missed);
+
+    /** Packets of up to this size, which left at that time, were confirmed or given up. */
+    void settled(int largestBytes, long sentAt, boolean confirmed);
   }
 
   final int session;
@@ -57,6 +60,8 @@ final class OutboundSession {
   private long missed;
   private long unsaved = Ranges.LIMIT;
   private long reportedAt;
+  private long seen;
+  private long advancedAt;
 
   OutboundSession(String neighbour, int session, Outcomes outcomes) {
     this.neighbour = neighbour;
@@ -157,10 +162,17 @@ final class OutboundSession {
     missed = report.missed();
     unsaved = report.unsaved();
     reportedAt = now;
+    advancedAt = report.seen() > seen ? now : advancedAt;
+    seen = Math.max(seen, report.seen());
     if (growing != null && !kept.isEmpty() && kept.getLast().to() > growing.sequence()) {
       closeFlight();
     }
     kept.forEach(run -> settle(run.from(), run.to(), true));
+  }
+
+  void giveUpAll() {
+    closeFlight();
+    settle(0, Ranges.LIMIT, false);
   }
 
   /** Gives up the symbols that a report shows to be missing, so that their packets go again. */
@@ -176,14 +188,16 @@ final class OutboundSession {
 
   /**
    * Gives up the flights whose report is overdue, unless the receiver has just said that it is
-   * still saving them. Where no report can ever come, the packets are let go, and their source
-   * answers for them. Returns whether a flight has newly gone without any answer.
+   * still saving them, or that earlier ones are still coming. Where no report can ever come, the
+   * packets are let go, and their source answers for them. Returns whether a flight has newly gone
+   * without any answer.
    *
    * @param answeredAt when the neighbour last answered anything
    * @param busy whether other packets wait. Unanswered bulk, of which perhaps only the report was
    *     lost, then stays in flight and does not take their place.
+   * @param deferredMs how much later than a flight its repair may have left, behind later symbols
    */
-  boolean expire(Timing timing, long now, long answeredAt, boolean busy) {
+  boolean expire(Timing timing, long now, long answeredAt, boolean busy, long deferredMs) {
     if (!flights.isEmpty() && requireNonNull(flights.firstEntry()).getValue().sentAt() > now) {
       // A clock was ahead, ours or an earlier leader's, so these are timed from now.
       flights.replaceAll((_, each) -> each.sentBy(now));
@@ -197,7 +211,9 @@ final class OutboundSession {
         settle(flight.sequence(), flight.end(), true);
         continue;
       }
-      if (now < answer.overdue()
+      boolean coming = Math.abs(now - advancedAt) < answer.margin();
+      if (now < answer.overdue() + (coming ? deferredMs : 0)
+          || (flight.end() > seen && coming)
           || (flight.end() > unsaved && Math.abs(now - reportedAt) < answer.margin())) {
         break;
       }
@@ -297,6 +313,7 @@ final class OutboundSession {
         Flight flight = requireNonNull(flights.floorEntry(at)).getValue();
         long end = Math.min(run.to(), flight.end());
         unconfirmed.remove(at, end);
+        outcomes.settled(span.largest(at, end), flight.sentAt(), released);
         if (released) {
           outcomes.released(flight.lane(), flight.indexOf(at), flight.indexOf(end));
         } else {

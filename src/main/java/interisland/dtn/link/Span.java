@@ -31,6 +31,16 @@ final class Span {
     return sequence < start || sequence >= end ? null : ring[slot(sequence)];
   }
 
+  /** The size of the largest symbol that it has in this range, or 0. */
+  int largest(long from, long to) {
+    int most = 0;
+    for (long at = from; at < to; at++) {
+      byte[] symbol = get(at);
+      most = Math.max(most, symbol == null ? 0 : symbol.length);
+    }
+    return most;
+  }
+
   void dropBelow(long sequence) {
     for (; start < Math.min(sequence, end); start++) {
       ring[slot(start)] = null;

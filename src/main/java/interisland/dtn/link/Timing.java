@@ -44,6 +44,9 @@ final class Timing {
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
 
+  /** The rate that the link was found to carry, if that is below the plan's. */
+  private long realBitsPerSecond = Long.MAX_VALUE;
+
   /** The least that a deep backlog has, or -1 if that is not worked out for this window. */
   private long deepBytes = -1;
 
@@ -70,6 +73,10 @@ final class Timing {
   /** Twice the time that the last {@link #window}'s datagrams travel. */
   long roundTrip() {
     return roundTrip;
+  }
+
+  void setRealRate(long bitsPerSecond) {
+    realBitsPerSecond = bitsPerSecond;
   }
 
   boolean isShort() {
@@ -145,7 +152,10 @@ final class Timing {
         MARGIN_MS
             + clock.during(MARGIN_REAL_MS)
             + (there.arrivalMs() - there.departureMs()) / 25
-            + PACKETS_THERE * slowestPacket(there)
+            + PACKETS_THERE
+                * Math.max(
+                    slowestPacket(there),
+                    BundleFraming.MAX_PACKET_BYTES * 8000L / realBitsPerSecond)
             + PACKETS_BACK * slowestPacket(back);
     long late = back(there.arrivalMs() + margin / 2).orElse(back).arrivalMs();
     return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));

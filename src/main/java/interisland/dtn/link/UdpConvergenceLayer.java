@@ -130,6 +130,12 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  /** A party with no listed address has to reach us first, so the NAT is on its side. */
+  @Override
+  public boolean needsKeepalives(String party) {
+    return !listed(party).isEmpty();
+  }
+
   @Override
   public void silent(String party) {
     chosen.put(party, (chosen.getOrDefault(party, 0) + 1) % Math.max(1, addresses(party).size()));

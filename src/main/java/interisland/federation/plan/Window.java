@@ -37,6 +37,11 @@ public record Window(
     return (long) Math.ceil(bytes * BIT_MILLISECONDS_PER_BYTE / bitsPerSecond);
   }
 
+  /** The same at another rate. */
+  public Window at(long otherBitsPerSecond) {
+    return new Window(from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs);
+  }
+
   Contact part(long start, long end) {
     return new Contact(from, to, start, end, 0, bitsPerSecond, delayAt(start), delayAt(end));
   }

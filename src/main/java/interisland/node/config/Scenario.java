@@ -68,16 +68,31 @@ public record Scenario(
    * @param duplicate the share delivered twice
    * @param reorder the share held back so that later ones pass
    */
-  public record Noise(double loss, int burst, double duplicate, double reorder, Fades fades) {
+  public record Noise(
+      double loss, int burst, double duplicate, double reorder, Fades fades, Modem modem) {
     public static final Noise NONE = new Noise(0, 1, 0, 0);
 
     public Noise(double loss, int burst, double duplicate, double reorder) {
-      this(loss, burst, duplicate, reorder, Fades.NONE);
+      this(loss, burst, duplicate, reorder, Fades.NONE, Modem.AS_PLANNED);
     }
 
     public Noise with(Fades others) {
-      return new Noise(loss, burst, duplicate, reorder, others);
+      return new Noise(loss, burst, duplicate, reorder, others, modem);
     }
+
+    public Noise through(Modem other) {
+      return new Noise(loss, burst, duplicate, reorder, fades, other);
+    }
+  }
+
+  /**
+   * The limits that a contact really has.
+   *
+   * @param bitsPerSecond its rate, if that is below the plan's
+   * @param mtu the largest datagram that passes, with its IP and UDP headers
+   */
+  public record Modem(long bitsPerSecond, int mtu) {
+    public static final Modem AS_PLANNED = new Modem(Contact.MAX_BITS_PER_SECOND, 65_535);
   }
 
   /**
@@ -195,7 +210,16 @@ public record Scenario(
                 section
                     .optional("fade_s")
                     .map(v -> Math.round(1000 * v.number(0.001, 1_000_000)))
-                    .orElse(Fades.NONE.lengthMs())));
+                    .orElse(Fades.NONE.lengthMs())),
+            new Modem(
+                section
+                    .optional("real_bits_per_s")
+                    .map(v -> Math.round(v.number(1, (double) Contact.MAX_BITS_PER_SECOND)))
+                    .orElse(Modem.AS_PLANNED.bitsPerSecond()),
+                section
+                    .optional("mtu")
+                    .map(v -> v.count(68, Modem.AS_PLANNED.mtu()))
+                    .orElse(Modem.AS_PLANNED.mtu())));
     return plan.contacts(section).stream().map(c -> new NoisyContact(c, noise)).toList();
   }
 

@@ -4,6 +4,7 @@ import interisland.federation.plan.Window;
 import interisland.node.config.Blackout;
 import interisland.node.config.Scenario;
 import interisland.node.config.Scenario.Fades;
+import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import java.util.List;
@@ -25,6 +26,8 @@ public final class LinkModel {
 
   /** A datagram that is held back is passed by at most this many of its size at the full rate. */
   public static final int MAX_REORDER_DISTANCE = 16;
+
+  private static final int IP_AND_UDP_BYTES = 28;
 
   /** What became of a datagram. */
   public enum Fate {
@@ -87,7 +90,12 @@ public final class LinkModel {
     if (opening == null) {
       return Fate.NO_CONTACT;
     }
-    double microsPerByte = 8e6 / (double) opening.window().bitsPerSecond();
+    Modem modem = opening.noise().modem();
+    if (bytes + IP_AND_UDP_BYTES > modem.mtu()) {
+      return Fate.LOST;
+    }
+    double microsPerByte =
+        8e6 / (double) Math.min(opening.window().bitsPerSecond(), modem.bitsPerSecond());
     if (start - (double) now > (double) bufferMicros + MIN_BUFFER_BYTES * microsPerByte) {
       return Fate.OVERFLOW;
     }

@@ -92,7 +92,7 @@ class CodeTest {
     for (int i = 0; i < 200; i++) {
       byte[] bytes = new byte[random.nextInt(1, 24)];
       random.nextBytes(bytes);
-      bytes[0] = (byte) (Frame.HEAD + random.nextInt(11));
+      bytes[0] = (byte) (Frame.HEAD + random.nextInt(13));
       try {
         Frame frame = Frame.read(bytes);
         assertThat(Frame.read(frame.toBytes()).toBytes()).isEqualTo(frame.toBytes());
@@ -103,7 +103,12 @@ class CodeTest {
           case Frame.Repair repair -> inbound.repair(repair, 0);
           case Frame.Spare spare -> inbound.spare(spare, 0, 0);
           case Frame.Report report -> Ranges.read(report.kept());
-          case Frame.Probe _, Frame.Invitation _, Frame.News _, Frame.Query _ ->
+          case Frame.Probe _,
+              Frame.Invitation _,
+              Frame.News _,
+              Frame.Query _,
+              Frame.SizeProbe _,
+              Frame.SizeAnswer _ ->
               inbound.report(0, false);
         }
       } catch (MalformedException e) {

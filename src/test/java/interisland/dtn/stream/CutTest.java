@@ -37,6 +37,7 @@ class CutTest {
   void aReplyDoesNotWaitForSpareRepair() {
     Conjunction run = new Conjunction(5, Noise.NONE, Noise.NONE, 1);
     run.space.run(OPENS + 80 * SECOND);
+    run.earth.pulse("mars", 1); // wakes the island, as the request would have
     long before = run.space.direction("earth", "orbiter").spareBytes;
     run.space.run(10 * SECOND);
     assertThat(run.space.direction("earth", "orbiter").spareBytes - before)

@@ -1,0 +1,190 @@
+package interisland.dtn.link;
+
+import interisland.federation.plan.Window;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+
+/**
+ * Finds the rate that a link really carries, up to the plan's. If much less comes than leaves, it
+ * tries the rate that came. A full link then delivers a greater share, and a noisy one the same, so
+ * noise lowers no rate. See journal/real-rate.md.
+ */
+final class RateFinder {
+  /** So many samples in a row decide, since a burst or a cut spoils only one or two. */
+  private static final int SAMPLES = 4;
+
+  private static final long SAMPLE_REAL_MS = 300;
+  private static final double SUSPECT_BELOW = 0.8;
+
+  /** Keeps a little under what came, so that the modem's queue empties. */
+  private static final double HEADROOM = 0.92;
+
+  private static final double FIRST_GAIN = 1.25;
+  private static final double MAX_GAIN = 4;
+  private static final int SAMPLES_BETWEEN_TRIALS = 16;
+  private static final int TRIAL_PACKETS = 128;
+  private static final long TRIAL_REAL_MS = 3000;
+  private static final long PAUSE_REAL_MS = 1000;
+  private static final double LEAST_BITS_PER_SECOND = 1200;
+
+  /** After this long without a flow, a short hop's rate is unknown again. */
+  private static final long FORGET_MS = 600_000;
+
+  // While it is unknown, the rate halves again and again as packets outrun their reports.
+  private static final int FIRST_PACKETS = 32;
+  private static final int PACKETS_A_CONFIRMED = 3;
+  private static final double PACKETS_A_HALVING = 16;
+  private static final double LEAST_WARY_BITS_PER_SECOND = 16_000;
+
+  private final RateMeter meter = new RateMeter();
+  private final Deque<RateMeter.Sample> samples = new ArrayDeque<>();
+  private long planned;
+  private double rate;
+
+  /** The share that comes while the link is not full. */
+  private double usual = 1;
+
+  private double gain = FIRST_GAIN;
+  private int samplesToWait;
+
+  /** Rises when a trial begins or ends. */
+  private int trial;
+
+  /** The rate on trial, or 0. */
+  private double tried;
+
+  private double shareToPass;
+  private long trialPackets;
+  private long trialBegan;
+  private boolean trialSent;
+  private boolean wary;
+  private long credit;
+  private long sentAt = Long.MIN_VALUE / 2;
+
+  /** The contact at the rate to send at. */
+  Window limit(Window window) {
+    if (window.bitsPerSecond() != planned) {
+      planned = window.bitsPerSecond();
+      endTrial((double) planned);
+    }
+    double now = tried > 0 && !trialSent ? tried : rate;
+    if (wary && credit < 0) {
+      double halved = now * Math.pow(2, credit / PACKETS_A_HALVING);
+      now = Math.min(now, Math.max(halved, LEAST_WARY_BITS_PER_SECOND));
+    }
+    return now < planned ? window.at((long) now) : window;
+  }
+
+  /** The rate found so far, or 0 before the first contact. */
+  long bitsPerSecond() {
+    return (long) (tried > 0 && !trialSent ? Math.min(tried, rate) : rate);
+  }
+
+  boolean isBelowPlan() {
+    return bitsPerSecond() < planned;
+  }
+
+  boolean isUnderHalfOfPlan() {
+    return 2 * rate < planned;
+  }
+
+  void datagramSent(int wireBytes) {
+    meter.datagramSent(wireBytes);
+  }
+
+  void packetSent(Frame.Source source, Window window, Timing timing, long now) {
+    boolean prompt = timing.isReportedPromptly(window, now);
+    if (prompt && now - sentAt > FORGET_MS) {
+      endTrial((double) planned);
+      wary = true;
+      credit = FIRST_PACKETS;
+    }
+    wary &= prompt;
+    credit--;
+    sentAt = now;
+    long pauseMs =
+        timing.clock().during(PAUSE_REAL_MS) + window.sendingMs(4 * BundleFraming.MAX_PACKET_BYTES);
+    meter.packetSent(source, trialSent ? trial + 1 : trial, now, pauseMs);
+    trialBegan = trialPackets++ == 0 ? now : trialBegan;
+    // Only a short hop keeps to a lower rate until the verdict. On a long one, that takes too long.
+    trialSent |=
+        tried > 0
+            && (tried > rate || !prompt)
+            && trialPackets >= TRIAL_PACKETS
+            && now - trialBegan >= timing.clock().during(TRIAL_REAL_MS);
+  }
+
+  void confirmed(long packets) {
+    credit += PACKETS_A_CONFIRMED * packets;
+  }
+
+  /** What was lost to a cut, or for its size, says nothing of the rate. */
+  void lossExplained() {
+    credit = Math.max(credit, FIRST_PACKETS);
+  }
+
+  void report(Frame.Report report, Timing timing) {
+    RateMeter.Sample sample = meter.read(report, timing.clock().during(SAMPLE_REAL_MS));
+    if (sample == null || sample.trial() < trial) {
+      return;
+    }
+    if (sample.trial() > trial) {
+      endTrial(rate); // too little of it was reported
+    }
+    samples.add(sample);
+    if (samples.size() > SAMPLES) {
+      samples.removeFirst();
+    }
+    if (samples.size() == SAMPLES) {
+      var shares = samples.stream().mapToDouble(RateMeter.Sample::delivered).summaryStatistics();
+      double came = samples.stream().mapToDouble(RateMeter.Sample::bitsPerSecond).sum() / SAMPLES;
+      double carried =
+          Math.min(Math.max(rate, tried), Math.max(LEAST_BITS_PER_SECOND, HEADROOM * came / usual));
+      if (tried > 0) {
+        judge(shares, carried);
+      } else {
+        watch(shares, carried);
+      }
+    }
+  }
+
+  private void watch(DoubleSummaryStatistics shares, double carried) {
+    usual = Math.max(usual, shares.getMin());
+    if (shares.getMax() < SUSPECT_BELOW * usual && carried < rate) {
+      beginTrial(carried, Math.sqrt(shares.getMax() * usual));
+    } else if (rate < planned && --samplesToWait < 0) {
+      beginTrial(Math.min((double) planned, rate * gain), usual / Math.sqrt(FIRST_GAIN));
+    }
+  }
+
+  private void judge(DoubleSummaryStatistics shares, double carried) {
+    if (tried < rate) {
+      usual = shares.getAverage();
+      gain = FIRST_GAIN;
+      samplesToWait = 0;
+      endTrial(shares.getMin() > shareToPass ? tried : rate);
+    } else {
+      boolean passed = shares.getAverage() > shareToPass;
+      gain = passed ? Math.min(MAX_GAIN, gain * gain) : FIRST_GAIN;
+      samplesToWait = passed ? 0 : SAMPLES_BETWEEN_TRIALS;
+      endTrial(passed ? tried : Math.max(rate, carried));
+    }
+  }
+
+  private void beginTrial(double bitsPerSecond, double share) {
+    endTrial(rate);
+    tried = bitsPerSecond;
+    shareToPass = share;
+    trialPackets = 0;
+    wary = false;
+  }
+
+  private void endTrial(double found) {
+    rate = found;
+    tried = 0;
+    trialSent = false;
+    trial++;
+    samples.clear();
+  }
+}

@@ -1,0 +1,102 @@
+package interisland.dtn.link;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds how large a datagram reaches a neighbour, on a path that drops larger ones without a word.
+ * A larger bundle then leaves as fragments. See journal/real-rate.md.
+ */
+final class SizeFinder {
+  /** A full bundle whole, in halves, in thirds (which fit any IPv4 path) and in eighths. */
+  private static final int[] SIZES = {BundleFraming.MAX_DATAGRAM_BYTES, 800, 548, 256};
+
+  /** A packet must be lost so often, with an answer from the neighbour before each next try. */
+  private static final int LOSSES = 2;
+
+  private static final long PROOF_MS = 1000;
+  private static final int FIRST_PROBE_AFTER = 16;
+  private static final int MOST_BETWEEN_PROBES = 1024;
+
+  private int step;
+  private int suspectBytes;
+  private int losses;
+
+  /** The largest packet that has lately been confirmed, and when it left. */
+  private int provenBytes;
+
+  private long provenAt;
+  private boolean awaitsAnswer;
+  private long triesFrom = Long.MIN_VALUE;
+  private int split;
+  private int largestSplit;
+  private int probeAfter = FIRST_PROBE_AFTER;
+
+  int datagramBytes() {
+    return SIZES[step];
+  }
+
+  /** Whether a bundle of this size must leave as fragments. */
+  boolean splits(int bundleBytes) {
+    if (step == 0 || bundleBytes <= SIZES[step]) {
+      return false;
+    }
+    split++;
+    largestSplit = Math.max(largestSplit, bundleBytes);
+    return true;
+  }
+
+  void confirmed(int packetBytes, long sentAt) {
+    if (packetBytes >= provenBytes || sentAt > provenAt + PROOF_MS) {
+      provenBytes = packetBytes;
+      provenAt = Math.max(provenAt, sentAt);
+    }
+    if (packetBytes >= suspectBytes) {
+      suspectBytes = 0;
+      losses = 0;
+    }
+  }
+
+  void lost(int packetBytes, long sentAt) {
+    boolean large =
+        step + 1 < SIZES.length && packetBytes + BundleFraming.OVERHEAD_BYTES > SIZES[step + 1];
+    boolean proven = packetBytes <= provenBytes && sentAt <= provenAt;
+    if (large && !proven && !awaitsAnswer && sentAt >= triesFrom) {
+      suspectBytes = Math.max(suspectBytes, packetBytes);
+      losses++;
+      awaitsAnswer = true;
+    }
+  }
+
+  /** An answer shows that small datagrams pass, so that the last loss may be no cut. */
+  void answered(long now) {
+    triesFrom = awaitsAnswer ? now : triesFrom;
+    awaitsAnswer = false;
+    if (losses >= LOSSES) {
+      moveTo(step + 1);
+    }
+  }
+
+  /** A probe of the next larger size, if one is due. */
+  Frame.@Nullable SizeProbe probe() {
+    if (split < probeAfter) {
+      return null;
+    }
+    split = 0;
+    probeAfter = Math.min(MOST_BETWEEN_PROBES, 2 * probeAfter);
+    return new Frame.SizeProbe(Math.min(largestSplit, SIZES[step - 1]));
+  }
+
+  void passed(int probeBytes) {
+    if (step > 0 && probeBytes >= Math.min(largestSplit, SIZES[step - 1])) {
+      moveTo(step - 1);
+    }
+  }
+
+  private void moveTo(int next) {
+    step = next;
+    suspectBytes = 0;
+    losses = 0;
+    split = 0;
+    probeAfter = FIRST_PROBE_AFTER;
+  }
+}

@@ -1,0 +1,116 @@
+package interisland.dtn.stream;
+
+import static interisland.dtn.stream.Conjunction.loss;
+import static interisland.dtn.stream.Space.HOUR;
+import static interisland.dtn.stream.Space.Hours.ALWAYS;
+import static interisland.dtn.stream.Space.MINUTE;
+import static interisland.dtn.stream.Space.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dtn.link.NeighbourStatus;
+import interisland.dtn.stream.Transport.Channel;
+import interisland.node.config.Scenario.Modem;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.config.Scenario.NoisyContact;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links that are not what the plan says. */
+class RealLinkTest {
+  private static final long PLANNED = 2_000_000;
+
+  private final Space space = new Space(1, 1).islands("a", "b");
+  private final Space.Direction there = space.direction("a", "b");
+  private Island a;
+  private Island b;
+
+  @ParameterizedTest
+  @CsvSource({
+    "64000, 400, 0",
+    "64000, 400, 0.05",
+    "9600, 400, 0",
+    "1000000, 10, 0",
+    "256000, 5000, 0"
+  })
+  void aThinnerLinkIsFilledAndNotFlooded(long rate, long delayMs, double loss) {
+    open(PLANNED, delayMs, loss(loss, 1).through(new Modem(rate, 1500)));
+    int messages = (int) (rate / 8 * 600 / 20_000);
+    assertThat(deliver(messages)).as("ten minutes of payload").isLessThan(14 * MINUTE);
+    assertThat(there.bytes + there.spareBytes).isLessThan(messages * 20_000L * 3 / 2);
+    assertThat(hop().bitsPerSecond()).isBetween(rate * 7 / 10, rate * 13 / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.05, 50", "0.1, 1", "0.3, 1", "0.3, 10", "0.5, 1"})
+  void randomLossIsNotTakenForAFullLink(double loss, int burst) {
+    open(PLANNED, 100, loss(loss, burst));
+    double leastMs = 1000 * 20_000 * 1.11 * 8000 / PLANNED / (1 - loss);
+    assertThat(deliver(1000) / leastMs).isLessThan(1.2);
+  }
+
+  @Test
+  void theRateRisesAgainWithTheLink() {
+    open(PLANNED, 100, Noise.NONE.through(new Modem(128_000, 1500)));
+    a.write("b", Channel.DELTA, 2000, 20_000);
+    space.run(MINUTE);
+    assertThat(hop().bitsPerSecond()).isLessThan(160_000);
+    mend();
+    assertThat(space.runUntil(() -> space.elapsed() > 150 * SECOND, HOUR)).isTrue();
+    assertThat(hop().bitsPerSecond()).isEqualTo(PLANNED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1420, 300, 30", "1280, 300, 30", "576, 300, 60", "296, 300, 90", "1420, 60000, 900"})
+  void largePacketsCrossAPathThatDropsThem(int mtu, long delayMs, long seconds) {
+    open(256_000, delayMs, Noise.NONE.through(new Modem(256_000, mtu)));
+    assertThat(deliver(1)).isLessThan(seconds * SECOND);
+    assertThat(deliver(50)).as("once the size is known").isLessThan(delayMs + MINUTE);
+    assertThat(hop().datagramBytes()).isBetween(mtu / 2, mtu - 28);
+  }
+
+  @Test
+  void datagramsAreWholeAgainOnceThePathTakesThem() {
+    open(PLANNED, 100, Noise.NONE.through(new Modem(PLANNED, 576)));
+    var _ = deliver(10);
+    mend();
+    var _ = deliver(100);
+    assertThat(hop().datagramBytes()).isEqualTo(1472);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 40, 130, 900})
+  void changesFlowWithinAMinuteOfACutOfAThinLink(int cutSeconds) {
+    open(2400, 400, Noise.NONE);
+    space.setDown("a", "b", true);
+    a.write("b", Channel.DELTA, 1, 300);
+    space.run(cutSeconds * SECOND);
+    space.setDown("a", "b", false);
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, MINUTE)).isTrue();
+  }
+
+  private void open(long rate, long delayMs, Noise noise) {
+    space.link("a", "b", ALWAYS, rate, delayMs, noise).publish();
+    a = new Island(space, "a");
+    b = new Island(space, "b");
+  }
+
+  private void mend() {
+    there.contacts.replaceAll(each -> new NoisyContact(each.contact(), Noise.NONE));
+    there.model = null;
+  }
+
+  /** Returns how long so many more messages of 20 kB take. */
+  private long deliver(int messages) {
+    long began = space.elapsed();
+    long all = b.read("a", Channel.DELTA) + (long) messages;
+    a.write("b", Channel.DELTA, messages, 20_000);
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == all, HOUR)).isTrue();
+    return space.elapsed() - began;
+  }
+
+  private NeighbourStatus hop() {
+    return a.status().neighbours().getFirst();
+  }
+}
