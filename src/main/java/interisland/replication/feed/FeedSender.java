@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * the zone list, then transactions, then full copies. The state loop owns it.
  */
 final class FeedSender {
-  /** History bytes a segment: some 4,000 edits, which a receiver applies within about 15 ms. */
-  static final int SEGMENT_BYTES = 320_000;
+  /** History bytes a segment: some 8,000 edits, which a receiver applies within about 15 ms. */
+  static final int SEGMENT_BYTES = 640_000;
 
   /** What a zone adds to the receiver's work, in history bytes. */
   private static final int ZONE_BYTES = 500;
