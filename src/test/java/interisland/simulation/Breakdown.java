@@ -45,7 +45,8 @@ final class Breakdown {
 
   private static String kind(ByteReader frame) {
     return switch (frame.u8() & 0xf) {
-      case 0, 9, 10 -> packet(frame);
+      case 0, 9 -> packet(frame);
+      case 10 -> "pulse";
       case 1 -> "repair";
       case 2 -> "report";
       default -> "other";

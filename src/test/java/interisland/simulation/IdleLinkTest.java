@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.link.ConvergenceLayer;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
@@ -28,6 +29,7 @@ import org.xbill.DNS.Type;
 class IdleLinkTest {
   private static final Name WWW = Name.of("www.earth.");
   private static final long RATE = 2_000_000;
+  private static final int IP_AND_UDP_BYTES = 28;
 
   /** Slow enough that heartbeats keep their minute. */
   private static final int SPEED = 10;
@@ -153,12 +155,14 @@ class IdleLinkTest {
     run(10 * MINUTE + 8 * lightMs);
   }
 
-  /** Of both directions, from the next two hours. */
+  /** Of both directions, from the next two hours, with keepalives and all headers. */
   private long dailyBytes() {
     AtomicLong bytes = new AtomicLong();
-    world.space.tap = (_, datagram) -> bytes.addAndGet(datagram.length);
+    world.space.tap = (_, datagram) -> bytes.addAndGet(datagram.length + IP_AND_UDP_BYTES);
+    long before = world.space.keepalives();
     run(2 * HOUR);
-    return 12 * bytes.get();
+    long keepalives = world.space.keepalives() - before;
+    return 12 * (bytes.get() + keepalives * (ConvergenceLayer.KEEPALIVE_BYTES + IP_AND_UDP_BYTES));
   }
 
   private void run(long missionMs) {

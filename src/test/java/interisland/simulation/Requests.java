@@ -59,6 +59,9 @@ final class Requests {
   /** Datagrams that carried a part of one message for several islands. */
   long sharedPayloads;
 
+  /** It begins with a report. */
+  private static final int ONCE_FRAME = 0x2a;
+
   private final World world;
   private final Model model;
   private final Referee referee;
@@ -104,8 +107,12 @@ final class Requests {
   }
 
   private void read(String sender, ByteReader frame) {
-    if (!PACKET_FRAMES.contains(frame.u8())) {
+    int kind = frame.u8();
+    if (!PACKET_FRAMES.contains(kind)) {
       return;
+    }
+    if (kind == ONCE_FRAME) {
+      frame.sized();
     }
     frame.u32();
     frame.varint();

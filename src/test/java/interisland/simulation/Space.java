@@ -66,6 +66,7 @@ public final class Space {
   BiConsumer<String, byte[]> tap = (_, _) -> {};
 
   private final World world;
+  private long keepalives;
   private final Map<String, Direction> directions = new LinkedHashMap<>();
   private final Map<String, Station> stations = new HashMap<>();
   private final Map<String, Long> lastArrival = new HashMap<>();
@@ -136,6 +137,10 @@ public final class Space {
     stations.put(party, station);
   }
 
+  long keepalives() {
+    return keepalives;
+  }
+
   /** The socket of one of a party's receivers. */
   ConvergenceLayer wire(String from, int receiver, BooleanSupplier alive) {
     return new ConvergenceLayer() {
@@ -144,6 +149,16 @@ public final class Space {
         if (alive.getAsBoolean()) {
           carry(direction(from, to), receiver, datagram);
         }
+      }
+
+      @Override
+      public boolean needsKeepalives(String to) {
+        return true;
+      }
+
+      @Override
+      public void keepAlive(String to) {
+        keepalives++;
       }
 
       @Override

@@ -147,6 +147,14 @@ final class Backlog {
     }
   }
 
+  /** The packet need not leave after all. */
+  synchronized void withdraw(CustodyQueue lane, long index) {
+    Waiting packets = waiting.get(lane);
+    if (packets != null && packets.indexes.contains(index)) {
+      var _ = take(lane, index);
+    }
+  }
+
   /** The least time that what waits in a lane is known to have been on its way. */
   synchronized long ageMs(CustodyQueue lane) {
     Waiting packets = waiting.get(lane);

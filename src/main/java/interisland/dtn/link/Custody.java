@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,7 @@ public final class Custody {
 
   private static final int SHELVES = 1;
   private static final int FLIGHTS = 2;
+  private static final int LAST_PULSES = 30;
   private static final byte[] SILENT = Keyspace.POST.key(7).toBytes();
   private static final int SHARED = 0x80;
 
@@ -78,6 +80,7 @@ public final class Custody {
   private final Set<CustodyQueue> changed = new TreeSet<>();
   private final Map<CustodyQueue, Duplicates> duplicates = new TreeMap<>();
   private Set<String> silent = Set.of();
+  private ObjLongConsumer<CustodyQueue> replaced = (_, _) -> {};
   private long packets;
 
   public Custody(Store store, long limit) {
@@ -113,9 +116,27 @@ public final class Custody {
     return packets < limit && shelf(lane).held().size() < limit / 2;
   }
 
-  /** Returns the packet's index in its lane. */
+  /** Returns the packet's index in its lane. A pulse replaces the last of its source and topic. */
   public long add(CustodyQueue lane, Packet packet) {
-    return add(lane, packet.toBytes(), 1);
+    long index = add(lane, packet.toBytes(), 1);
+    if (packet.pulse() && !lane.shared()) {
+      byte[] key = key(LAST_PULSES, lane).varint(packet.source()).varint(packet.topic()).toBytes();
+      byte[] row = store.get(key);
+      long last = row == null ? index : new ByteReader(row).varint();
+      // After a crash, another packet may have been given that index.
+      byte[] held = last < index ? readHeld(lane, last) : null;
+      if (held != null && Packet.read(held).isReplacedBy(packet)) {
+        release(lane, new Ranges.Run(last, last + 1));
+        replaced.accept(lane, last);
+      }
+      store.put(key, new ByteWriter().varint(index).toBytes());
+    }
+    return index;
+  }
+
+  /** The listener hears the lane and index of each pulse that is replaced. */
+  void onReplaced(ObjLongConsumer<CustodyQueue> listener) {
+    replaced = listener;
   }
 
   /**

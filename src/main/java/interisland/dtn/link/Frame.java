@@ -27,8 +27,12 @@ sealed interface Frame {
   /** A packet that no code covers. The same bundle may come again, as one of its {@link Copies}. */
   record Lone(Source source) implements Frame {}
 
-  /** A packet that nothing repairs, and that is reported once. */
-  record Once(Source source) implements Frame {}
+  /**
+   * A packet that nothing repairs, and that is reported once.
+   *
+   * @param rider the report on the receiver's own such packets
+   */
+  record Once(Source source, @Nullable Report rider) implements Frame {}
 
   /**
    * The exclusive or of about half of a run of symbols, each padded with zeros.
@@ -113,7 +117,8 @@ sealed interface Frame {
     switch (this) {
       case Source source -> write(source, out.u8(HEAD));
       case Lone lone -> write(lone.source(), out.u8(HEAD | 9));
-      case Once once -> write(once.source(), out.u8(HEAD | 10));
+      case Once(Source source, Report rider) ->
+          write(source, out.u8(HEAD | 10).sized(rider == null ? new byte[0] : rider.toBytes()));
       case Repair repair ->
           out.u8(HEAD | 1)
               .u32(repair.session())
@@ -201,11 +206,17 @@ sealed interface Frame {
       case 7 -> spare(in);
       case 8 -> new Invitation();
       case 9 -> new Lone(source(in));
-      case 10 -> new Once(source(in));
+      case 10 -> once(in);
       case 11 -> new SizeProbe(in.u16());
       case 12 -> new SizeAnswer(in.u16());
       default -> null;
     };
+  }
+
+  private static Once once(ByteReader in) {
+    byte[] rider = in.sized();
+    return new Once(
+        source(in), rider.length > 0 && rider[0] == (HEAD | 2) ? (Report) read(rider) : null);
   }
 
   private static Source source(ByteReader in) {

@@ -33,6 +33,11 @@ final class HopReceiver {
   private final BooleanSupplier full;
   private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
   private boolean probed;
+  private long pulsedAt;
+
+  /** Whether a pulse of ours should soon leave, which the report on the neighbour's can ride on. */
+  private boolean rideExpected;
+
   private int reportBytes;
   private long interval;
   private long loneInterval;
@@ -65,14 +70,37 @@ final class HopReceiver {
   }
 
   boolean hasWork() {
-    return probed || sessions.values().stream().anyMatch(InboundSession::owesReport);
+    return probed
+        || sessions.values().stream().anyMatch(each -> each.owesReport() && !awaitsRide(each));
+  }
+
+  /** The report for a pulse of ours to carry, if one is owed. */
+  Frame.@Nullable Report takeRider(long now) {
+    pulsedAt = now;
+    rideExpected = true;
+    return sessions.values().stream()
+        .filter(each -> each.isOfPulses() && each.hasNews())
+        .findFirst()
+        .map(each -> each.report(now, false))
+        .orElse(null);
+  }
+
+  /** Returns whether reports have just stopped waiting for a pulse of ours. */
+  boolean giveUpRide(long now) {
+    boolean late = rideExpected && Math.abs(now - pulsedAt) >= PulseSender.RIDE_MS;
+    rideExpected &= !late;
+    return late;
+  }
+
+  private boolean awaitsRide(InboundSession session) {
+    return rideExpected && session.isOfPulses();
   }
 
   /** Mission time until work may fall due, unless a packet is saved first. */
   double waitMs(long now) {
     double wait = probed ? 0 : Double.POSITIVE_INFINITY;
     for (InboundSession session : sessions.values()) {
-      if (session.owesReport() && !session.awaitsSaving()) {
+      if (session.owesReport() && !session.awaitsSaving() && !awaitsRide(session)) {
         wait = Math.min(wait, (double) (interval(session) - Math.abs(now - session.reportedAt())));
       }
     }
@@ -97,7 +125,8 @@ final class HopReceiver {
                 interval,
                 Math.max(Copies.FIRST_AGE_MS, timing.roundTrip() / LONE_PAUSES_A_ROUND_TRIP));
     for (InboundSession session : sessions.values()) {
-      if (session.reportDue(now, interval(session), timing.isShort())
+      if (!awaitsRide(session)
+          && session.reportDue(now, interval(session), timing.isShort())
           && (session.hasNews() || !full.getAsBoolean())) {
         Frame.Report report = session.report(now, timing.isShort());
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;

@@ -86,9 +86,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Carries the packets that leave alone, which only their {@link #copies} repair. */
   private final OutboundSession lone;
 
-  /** Carries lone {@link Packet#pulse pulses}, which nothing repairs. */
-  private final OutboundSession pulses;
-
+  private final PulseSender pulses;
   private final Copies copies;
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
@@ -113,12 +111,6 @@ final class HopSender implements OutboundSession.Outcomes {
   /** A probe was answered and no report has followed, so another invitation would not help. */
   private boolean answeredOnly;
 
-  /**
-   * A pulse went unanswered. One lost datagram does that, so pulses get copies until the neighbour
-   * answers or is found silent.
-   */
-  private boolean doubted;
-
   private boolean behind;
   private boolean lastWasUncoded;
   private boolean reliesOnSpare;
@@ -136,8 +128,7 @@ final class HopSender implements OutboundSession.Outcomes {
     this.current = new OutboundSession(neighbour, session, this);
     this.uncoded = new OutboundSession(neighbour, session + 1, this);
     this.lone = new OutboundSession(neighbour, session + 2, this);
-    this.pulses = new OutboundSession(neighbour, session + 3, this);
-    sessions.put(pulses.session, pulses);
+    this.pulses = new PulseSender(session + 3);
     this.copies = new Copies(lone::isUnconfirmed);
     sessions.put(lone.session, lone);
     sessions.put(current.session, current);
@@ -172,11 +163,9 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     for (OutboundSession session : sessions.values()) {
       boolean repairFollows = session.equals(uncoded) && reliesOnSpare && !busy;
-      boolean expired =
+      unanswered |=
           session.expire(
               timing, now, answeredAt, busy, repairFollows ? DeferredRepair.MAX_DEFERRAL_MS : 0);
-      doubted |= expired;
-      unanswered |= expired && !session.equals(pulses);
     }
     sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
@@ -198,9 +187,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private boolean isOutOfPatience(Timing timing, long now) {
     Window window =
         timing.window(now).filter(open -> open.isOpen(now)).map(rate::limit).orElse(null);
-    if (window == null
-        || unconfirmed() == pulses.unconfirmed()
-        || !timing.isReportedPromptly(window, now)) {
+    if (window == null || unconfirmed() == 0 || !timing.isReportedPromptly(window, now)) {
       expectantSince = Long.MAX_VALUE;
       return false;
     }
@@ -216,7 +203,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   private boolean isLone(OutboundSession session) {
-    return session.equals(lone) || session.equals(pulses);
+    return session.equals(lone);
   }
 
   /**
@@ -368,7 +355,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** How many unconfirmed packets spare repair covers. */
   private long spared() {
-    return unconfirmed() - lone.unconfirmed() - pulses.unconfirmed();
+    return unconfirmed() - lone.unconfirmed();
   }
 
   /** Mission time until a copy or {@link #spare} repair may be due. */
@@ -406,7 +393,7 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     answeredOnly |= silent;
     answeredAt = now;
-    doubted = false;
+    pulses.answered();
     setSilent(false);
   }
 
@@ -516,17 +503,18 @@ final class HopSender implements OutboundSession.Outcomes {
       if (packet != null) {
         taken++;
         backlog.sent(lane, packet.length, now);
+        Packet read = Packet.read(packet);
+        if (read.pulse() && !pulses.isDoubted(timing, now)) {
+          released(lane, index.getAsLong(), index.getAsLong() + 1);
+          return pulses.send(packet, now);
+        }
         if (copies.leavesAlone(queued(), now)) {
           lastWasUncoded = false;
-          if (Packet.read(packet).pulse() && !doubted) {
-            return new Frame.Once(pulses.sendUncoded(lane, index.getAsLong(), packet, now));
-          }
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
           copies.add(frame, window, firstCopyMs(timing), timing.answer(now).isPresent());
           return frame;
         }
         schedule.sent(1);
-        Packet read = Packet.read(packet);
         boolean deep =
             !timing.isShort() && timing.isDeep(queuedUntilEndOf(lane), packet.length, now);
         lastWasUncoded = deep || (reliesOnSpare && !read.awaited());

@@ -93,6 +93,10 @@ final class InboundSession {
     take(source, now);
   }
 
+  boolean isOfPulses() {
+    return loneReports == 1;
+  }
+
   boolean isLone() {
     return loneReports > 0;
   }

@@ -121,6 +121,7 @@ public final class Link {
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
+    custody.onReplaced(backlog::withdraw);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
 
@@ -514,6 +515,9 @@ public final class Link {
       neighbour.sender.closeFlight();
       watchLoss(neighbour);
       keepAlive(neighbour, now);
+      if (neighbour.receiver.giveUpRide(now)) {
+        activate(neighbour, 0);
+      }
     }
     untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();

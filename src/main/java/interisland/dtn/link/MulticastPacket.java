@@ -114,7 +114,7 @@ public record MulticastPacket(Packet label, List<Addressee> addressees, byte[] s
         destination,
         label.priority(),
         label.awaited(),
-        label.pulse(),
+        label.topic(),
         label.hops(),
         contents);
   }

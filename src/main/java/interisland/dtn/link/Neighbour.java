@@ -45,7 +45,12 @@ final class Neighbour {
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
-      case Frame.Once(Frame.Source source) -> receiver.session(source.session()).once(source, now);
+      case Frame.Once(Frame.Source source, Frame.Report rider) -> {
+        receiver.session(source.session()).once(source, now);
+        if (rider != null) {
+          sender.report(rider, timing, now);
+        }
+      }
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
       case Frame.Spare spare ->
           receiver
@@ -74,6 +79,9 @@ final class Neighbour {
     Frame first = keepalive.takeHail() ? new Frame.Probe(false) : outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
     first = first != null ? first : sender.next(window, timing, now, spareShare >= RELIABLE_SHARE);
+    if (first instanceof Frame.Once pulse) {
+      return new Frame.Once(pulse.source(), receiver.takeRider(now));
+    }
     return first != null ? first : sender.spare(window, timing, spareShare);
   }
 

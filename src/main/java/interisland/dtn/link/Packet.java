@@ -11,7 +11,8 @@ import interisland.base.codec.ByteWriter;
  * @param destination a node number, or 0 if the contents are a {@link MulticastPacket}
  * @param priority from 0, which goes first, to {@link #LOWEST_PRIORITY}
  * @param awaited whether a host waits for it, which earns it more spare copies
- * @param pulse whether the next will do as well, so that it needs no repair
+ * @param topic 0 unless it is a <em>pulse</em>. The next pulse of its source, destination, priority
+ *     and topic will do as well, so it needs no repair and may be replaced.
  * @param hops how many custodians have passed it on
  */
 public record Packet(
@@ -19,7 +20,7 @@ public record Packet(
     long destination,
     int priority,
     boolean awaited,
-    boolean pulse,
+    long topic,
     int hops,
     byte[] sealed) {
   public static final int MAX_BYTES = 1360;
@@ -45,12 +46,20 @@ public record Packet(
 
   public Packet(
       long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
-    this(source, destination, priority, awaited, false, hops, sealed);
+    this(source, destination, priority, awaited, 0, hops, sealed);
   }
 
   /** A packet for the directory of any party, a relay included. See {@link Notices}. */
   public static Packet notice(long source, long destination, byte[] sealed) {
     return new Packet(source, destination, NOTICE_PRIORITY, true, 0, sealed);
+  }
+
+  public boolean pulse() {
+    return topic != 0;
+  }
+
+  boolean isReplacedBy(Packet next) {
+    return pulse() && topic == next.topic && source == next.source;
   }
 
   public boolean isNotice() {
@@ -68,22 +77,22 @@ public record Packet(
         destination,
         flags & LOWEST_PRIORITY,
         (flags & AWAITED) != 0,
-        (flags & PULSE) != 0,
+        (flags & PULSE) != 0 ? in.varint() : 0,
         hops,
         in.raw(in.remaining()));
   }
 
   public byte[] toBytes() {
-    return new ByteWriter()
-        .varint(source)
-        .varint(destination)
-        .u8(priority | (awaited ? AWAITED : 0) | (pulse ? PULSE : 0))
-        .u8(hops)
-        .raw(sealed)
-        .toBytes();
+    ByteWriter out =
+        new ByteWriter()
+            .varint(source)
+            .varint(destination)
+            .u8(priority | (awaited ? AWAITED : 0) | (pulse() ? PULSE : 0))
+            .u8(hops);
+    return (pulse() ? out.varint(topic) : out).raw(sealed).toBytes();
   }
 
   Packet passedOn() {
-    return new Packet(source, destination, priority, awaited, pulse, hops + 1, sealed);
+    return new Packet(source, destination, priority, awaited, topic, hops + 1, sealed);
   }
 }

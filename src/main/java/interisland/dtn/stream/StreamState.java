@@ -153,12 +153,12 @@ final class StreamState {
     }
   }
 
-  void pulse(String to, Transport.Channel channel, byte[] message) {
+  void pulse(String to, Transport.Channel channel, long topic, byte[] message) {
     PeerStreams them = correspondents.change(to);
     StreamFrame.Pulse pulse =
         new StreamFrame.Pulse(
             them.outgoingRenewed, channel, ++them.pulses.sent, them.on(channel).next, message);
-    post(them, priority(channel), false, pulse);
+    post(them, priority(channel), false, topic, pulse);
   }
 
   /** Even an empty message has one fragment. */
@@ -222,6 +222,7 @@ final class StreamState {
         them,
         ACK_PRIORITY,
         false,
+        0,
         new StreamFrame.Ack(them.incomingRenewed, channels, settled, them.pulses.heard));
   }
 
@@ -527,7 +528,7 @@ final class StreamState {
   }
 
   private void post(PeerStreams them, StreamFrame.Piece fragment) {
-    post(them, priority(fragment.channel()), isAwaited(fragment.channel()), fragment);
+    post(them, priority(fragment.channel()), isAwaited(fragment.channel()), 0, fragment);
   }
 
   private boolean hasKey(PeerStreams them) {
@@ -542,7 +543,8 @@ final class StreamState {
     return true;
   }
 
-  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
+  private void post(
+      PeerStreams them, int priority, boolean awaited, long topic, StreamFrame.Body body) {
     if (!hasKey(them)) {
       return;
     }
@@ -557,13 +559,7 @@ final class StreamState {
       long self = known.number(known.self());
       Packet packet =
           new Packet(
-              self,
-              known.number(them.island),
-              priority,
-              awaited,
-              body instanceof StreamFrame.Pulse,
-              0,
-              seal(them, body));
+              self, known.number(them.island), priority, awaited, topic, 0, seal(them, body));
       offer.accept(lane, custody.add(lane, packet));
     }
   }

@@ -156,11 +156,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
-  public void pulse(String to, Channel channel, byte[] message) {
+  public void pulse(String to, Channel channel, String origin, byte[] message) {
     if (message.length > MAX_PULSE_BYTES) {
       throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
     }
-    mail.pulse(to, channel, message);
+    if (topology().knows(origin)) {
+      mail.pulse(to, channel, topology().number(origin), message);
+    }
   }
 
   @Override

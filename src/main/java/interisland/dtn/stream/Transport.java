@@ -90,8 +90,10 @@ public interface Transport {
    * Queues a <em>pulse</em>: a short message that the next one makes worthless. It may be lost,
    * holds up nothing, and is not acknowledged. It is read once, in its place among the channel's
    * messages, or not at all. Only while a command is applied.
+   *
+   * @param origin the island that it tells of. It replaces only pulses about the same one.
    */
-  default void pulse(String to, Channel channel, byte[] message) {
+  default void pulse(String to, Channel channel, String origin, byte[] message) {
     send(to, channel, message);
   }
 

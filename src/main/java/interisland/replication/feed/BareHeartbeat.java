@@ -38,7 +38,9 @@ final class BareHeartbeat {
     FeedEnvelope envelope =
         new FeedEnvelope(
             feed.origin, state.session, 0, false, state.trail, dating, true, send.message());
-    context.transport().pulse(to.island, SessionStream.QUICK.channel, envelope.encode());
+    context
+        .transport()
+        .pulse(to.island, SessionStream.QUICK.channel, feed.origin, envelope.encode());
     return true;
   }
 

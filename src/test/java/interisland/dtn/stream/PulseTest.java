@@ -79,6 +79,39 @@ class PulseTest {
   }
 
   @Test
+  void reportsRideOnThePulsesThatGoBack() {
+    space.recording = true;
+    for (int minute = 1; minute <= 60; minute++) {
+      a.pulse("b", minute);
+      b.pulse("a", minute);
+      space.run(MINUTE);
+    }
+    assertThat(b.pulses()).hasSize(56);
+    assertThat(space.recorded).hasSize(120);
+  }
+
+  @Test
+  void aRelayHoldsOnlyTheLastThroughAGap() {
+    Space gap =
+        new Space(1, 1)
+            .islands("a", "b")
+            .relays("r")
+            .link("a", "r", ALWAYS, 2_000_000, 10, Noise.NONE)
+            .link("r", "b", new Space.Hours(HOUR, 2 * HOUR, 0), 2_000_000, 10, Noise.NONE)
+            .publish();
+    Island origin = new Island(gap, "a");
+    Island reader = new Island(gap, "b");
+    Orbiter relay = new Orbiter(gap, "r");
+    for (int minute = 1; minute <= 50; minute++) {
+      origin.pulse("b", minute);
+      gap.run(MINUTE);
+    }
+    assertThat(relay.relay.packets()).isOne();
+    gap.run(HOUR);
+    assertThat(reader.pulses()).containsExactly("50 after 0");
+  }
+
+  @Test
   void aReplayIsNotRead() {
     space.recording = true;
     a.pulse("b", 1);
