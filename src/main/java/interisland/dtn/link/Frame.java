@@ -28,8 +28,12 @@ sealed interface Frame {
   /** A packet that no code covers. The same bundle may come again, as one of its {@link Copies}. */
   record Lone(Source source) implements Frame {}
 
-  /** A packet that nothing repairs, and that is reported once. */
-  record Once(Source source) implements Frame {}
+  /**
+   * A packet that nothing repairs, and that is reported once.
+   *
+   * @param rider the report on the receiver's own such packets
+   */
+  record Once(Source source, @Nullable Report rider) implements Frame {}
 
   /**
    * The exclusive or of about half of a run of symbols, each padded with zeros.
@@ -79,10 +83,13 @@ sealed interface Frame {
    *
    * @param arrived how many symbols came by themselves
    * @param missed how many did not, outages aside
+   * @param seen one more than the highest symbol that came by itself, or 0
+   * @param seenAt when that came, by the receiver's clock
    * @param unsaved the lowest symbol that has come and is not yet durable, or {@link Ranges#LIMIT}
    * @param kept durable symbols, as {@link Ranges}
    */
-  record Report(int session, long arrived, long missed, long unsaved, byte[] kept)
+  record Report(
+      int session, long arrived, long missed, long seen, long seenAt, long unsaved, byte[] kept)
       implements Frame {}
 
   /** Asks a silent neighbour for a sign of life, or gives one. */
@@ -93,6 +100,12 @@ sealed interface Frame {
    * that.
    */
   record Invitation() implements Frame {}
+
+  /** Its bundle is padded to so many bytes, and never split. */
+  record SizeProbe(int bytes) implements Frame {}
+
+  /** A {@link SizeProbe} of so many bytes has come. */
+  record SizeAnswer(int bytes) implements Frame {}
 
   /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
   record News(List<Outage> outages) implements Frame {}
@@ -109,6 +122,7 @@ sealed interface Frame {
       case Source source -> Packet.read(source.packet()).priority() < Packet.BULK_PRIORITY;
       case Once once -> once.source().isUrgent();
       case Batch batch -> batch.frames().getFirst().isUrgent();
+      case SizeProbe _ -> false; // a mark would change its size
       default -> true;
     };
   }
@@ -118,7 +132,8 @@ sealed interface Frame {
     switch (this) {
       case Source source -> write(source, out.u8(HEAD));
       case Lone lone -> write(lone.source(), out.u8(HEAD | 9));
-      case Once once -> write(once.source(), out.u8(HEAD | 10));
+      case Once(Source source, Report rider) ->
+          write(source, out.u8(HEAD | 10).sized(rider == null ? new byte[0] : rider.toBytes()));
       case Repair repair ->
           out.u8(HEAD | 1)
               .u32(repair.session())
@@ -140,11 +155,15 @@ sealed interface Frame {
               .u32(report.session())
               .varint(report.arrived())
               .varint(report.missed())
+              .varint(report.seen())
+              .varint(report.seenAt())
               .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
               .raw(report.kept());
       case Probe probe -> out.u8(HEAD | (probe.answer() ? 4 : 3));
       case Invitation _ -> out.u8(HEAD | 8);
       case News news -> write(news.outages(), out.u8(HEAD | 5));
+      case SizeProbe probe -> out.u8(HEAD | 11).u16(probe.bytes());
+      case SizeAnswer answer -> out.u8(HEAD | 12).u16(answer.bytes());
       case Query _ -> out.u8(HEAD | 6);
       case Batch batch -> {
         out.u8(HEAD | 13);
@@ -190,7 +209,15 @@ sealed interface Frame {
       case 0 -> source(in);
       case 1 ->
           new Repair(in.u32(), Ranges.number(in), windowSize(in), in.u16(), in.u16(), rest(in));
-      case 2 -> new Report(in.u32(), Ranges.number(in), Ranges.number(in), unsaved(in), rest(in));
+      case 2 ->
+          new Report(
+              in.u32(),
+              Ranges.number(in),
+              Ranges.number(in),
+              Ranges.number(in),
+              Ranges.number(in),
+              unsaved(in),
+              rest(in));
       case 3 -> new Probe(false);
       case 4 -> new Probe(true);
       case 5 -> new News(outages(new ByteReader(rest(in))));
@@ -198,7 +225,9 @@ sealed interface Frame {
       case 7 -> spare(in);
       case 8 -> new Invitation();
       case 9 -> new Lone(source(in));
-      case 10 -> new Once(source(in));
+      case 10 -> once(in);
+      case 11 -> new SizeProbe(in.u16());
+      case 12 -> new SizeAnswer(in.u16());
       case 13 -> batch(in);
       default -> null;
     };
@@ -214,6 +243,12 @@ sealed interface Frame {
       Optional.ofNullable(read(bytes)).ifPresent(frames::add);
     } while (in.remaining() > 0);
     return new Batch(frames);
+  }
+
+  private static Once once(ByteReader in) {
+    byte[] rider = in.sized();
+    return new Once(
+        source(in), rider.length > 0 && rider[0] == (HEAD | 2) ? (Report) read(rider) : null);
   }
 
   private static Source source(ByteReader in) {

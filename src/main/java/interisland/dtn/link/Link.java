@@ -128,6 +128,7 @@ public final class Link {
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
     node.wire().greetWith(this::greeting);
+    custody.onReplaced(backlog::withdraw);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
 
@@ -317,6 +318,9 @@ public final class Link {
   }
 
   private void activateAll() {
+    topology.routes().plan().neighbours(topology.self()).stream()
+        .filter(name -> node.wire().needsKeepalives(name) && topology.knows(name))
+        .forEach(name -> untidy.add(neighbour(name)));
     neighbours.values().stream().filter(Neighbour::hasWork).forEach(each -> activate(each, 0));
     tickIn(0);
   }
@@ -457,7 +461,7 @@ public final class Link {
 
   /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
   private long sendOne(Neighbour neighbour, long now) {
-    Window window = neighbour.timing.window(now).orElse(null);
+    Window window = neighbour.timing.window(now).map(neighbour.sender.rate::limit).orElse(null);
     Optional.ofNullable(batchers.get(neighbour.name)).ifPresent(batch -> batch.flushIfOld(now));
     if (window == null || neighbour.timing.carrier() == Carrier.DISCONNECTED) {
       return POLL_MS;
@@ -506,7 +510,10 @@ public final class Link {
 
   private void sendBatch(Neighbour neighbour, String to, Frame batch) {
     Keyring voice = neighbour.voices(topology.keyring(), batch).getFirst();
-    node.wire().send(to, bundle(neighbour, voice, batch, node.clock().now()));
+    long now = node.clock().now();
+    byte[] bundle = bundle(neighbour, voice, batch, now);
+    neighbour.sent(batch, bundle.length, now);
+    node.wire().send(to, bundle);
   }
 
   private List<byte[]> greeting(String party) {
@@ -530,19 +537,26 @@ public final class Link {
   private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
-      datagrams.add(bundle(neighbour, voice, frame, now));
-      neighbour.timing.agents(now).given(datagrams.getLast().length, now);
+      byte[] bundle = bundle(neighbour, voice, frame, now);
+      SizeFinder size = neighbour.sender.size;
+      boolean whole =
+          frame instanceof Frame.SizeProbe
+              || neighbour.timing.carrier() != Carrier.DATAGRAMS
+              || !size.splits(bundle.length);
+      datagrams.addAll(whole ? List.of(bundle) : BundleFraming.split(bundle, size.datagramBytes()));
+    }
+    for (byte[] datagram : datagrams) {
+      neighbour.sent(frame, datagram.length, now);
+      neighbour.timing.agents(now).given(datagram.length, now);
     }
     return datagrams;
   }
 
   private byte[] bundle(Neighbour neighbour, Keyring voice, Frame frame, long now) {
     byte[] bundle = envelopes.wrap(topology, voice, neighbour.name, frame, now);
-    if (neighbour.timing.agents(now).hasAgents() && frame.isUrgent()) {
-      bundle = Bundle.decode(bundle).expedited().encode();
-    }
-    neighbour.sent(frame, bundle.length);
-    return bundle;
+    return neighbour.timing.agents(now).hasAgents() && frame.isUrgent()
+        ? Bundle.decode(bundle).expedited().encode()
+        : bundle;
   }
 
   /** The real time to let pass for something that falls due after so much mission time. */
@@ -563,6 +577,10 @@ public final class Link {
       neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
       neighbour.sender.closeFlight();
       watchLoss(neighbour);
+      keepAlive(neighbour, now);
+      if (neighbour.receiver.giveUpRide(now)) {
+        activate(neighbour, 0);
+      }
     }
     untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
@@ -573,8 +591,25 @@ public final class Link {
     }
   }
 
+  private void keepAlive(Neighbour neighbour, long now) {
+    if (leading && node.wire().needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
+      if (neighbour.checkKeepalive(now)) {
+        node.wire().keepAlive(neighbour.name);
+      } else if (neighbour.keepalive.owesHail()) {
+        activate(neighbour, 0);
+      }
+    }
+  }
+
   private void watchLoss(Neighbour neighbour) {
-    if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
+    if (neighbour.sender.isSlowerThanPlanned() && topology.knows(neighbour.name)) {
+      node.alarms()
+          .raise(
+              LOSSY,
+              neighbour.name,
+              "the link to it carries under half of the plan's rate, so messages are late. Check"
+                  + " the link, or lower that rate");
+    } else if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
       node.alarms()
           .raise(
               LOSSY,

@@ -23,6 +23,9 @@ final class OutboundSession {
 
   private static final int CHEAP_SYMBOLS = 64;
 
+  /** A symbol that so many have passed is taken for lost, and not for overtaken. */
+  private static final int PASSED_BY = 3;
+
   /** Hears what becomes of packets. */
   interface Outcomes {
     void begun(Flight flight);
@@ -35,6 +38,9 @@ final class OutboundSession {
 
     /** So many more have come by themselves, and so many more have not. */
     void observed(long arrived, long missed);
+
+    /** Packets of up to this size, which left at that time, were confirmed or given up. */
+    void settled(int largestBytes, long sentAt, boolean confirmed);
   }
 
   final int session;
@@ -55,11 +61,8 @@ final class OutboundSession {
   private long missed;
   private long unsaved = Ranges.LIMIT;
   private long reportedAt;
-
-  /** No symbol from this one on has been confirmed. */
-  private long front;
-
-  private long frontMovedAt;
+  private long seen;
+  private long advancedAt;
 
   OutboundSession(String neighbour, int session, Outcomes outcomes) {
     this.neighbour = neighbour;
@@ -160,26 +163,42 @@ final class OutboundSession {
     missed = report.missed();
     unsaved = report.unsaved();
     reportedAt = now;
+    advancedAt = report.seen() > seen ? now : advancedAt;
+    seen = Math.max(seen, report.seen());
     if (growing != null && !kept.isEmpty() && kept.getLast().to() > growing.sequence()) {
       closeFlight();
-    }
-    if (!kept.isEmpty() && kept.getLast().to() > front) {
-      front = kept.getLast().to();
-      frontMovedAt = now;
     }
     kept.forEach(run -> settle(run.from(), run.to(), true));
   }
 
+  void giveUpAll() {
+    closeFlight();
+    settle(0, Ranges.LIMIT, false);
+  }
+
+  /** Gives up the symbols that a report shows to be missing, so that their packets go again. */
+  void giveUpGaps(Frame.Report report) {
+    List<Ranges.Run> kept = Ranges.read(report.kept()).runs();
+    if (!kept.isEmpty()) {
+      // A report with many runs may leave out earlier ones.
+      long from = kept.size() < InboundSession.REPEATED_RUNS ? 0 : kept.getFirst().from();
+      long to = Math.min(report.unsaved(), kept.getLast().to() - PASSED_BY);
+      settle(from, Math.max(from, to), false);
+    }
+  }
+
   /**
    * Gives up the flights whose report is overdue, unless the receiver has just said that it is
-   * still saving them. Where no report can ever come, the packets are let go, and their source
-   * answers for them. Returns whether a flight has newly gone without any answer.
+   * still saving them, or that earlier ones are still coming. Where no report can ever come, the
+   * packets are let go, and their source answers for them. Returns whether a flight has newly gone
+   * without any answer.
    *
    * @param answeredAt when the neighbour last answered anything
    * @param busy whether other packets wait. Unanswered bulk, of which perhaps only the report was
    *     lost, then stays in flight and does not take their place.
+   * @param deferredMs how much later than a flight its repair may have left, behind later symbols
    */
-  boolean expire(Timing timing, long now, long answeredAt, boolean busy) {
+  boolean expire(Timing timing, long now, long answeredAt, boolean busy, long deferredMs) {
     if (!flights.isEmpty() && requireNonNull(flights.firstEntry()).getValue().sentAt() > now) {
       // A clock was ahead, ours or an earlier leader's, so these are timed from now.
       flights.replaceAll((_, each) -> each.sentBy(now));
@@ -193,13 +212,9 @@ final class OutboundSession {
         settle(flight.sequence(), flight.end(), true);
         continue;
       }
-      // A queue may be slower than the plan says, or hold the bundles of others.
-      boolean queued =
-          timing.isQueued()
-              && flight.end() > front
-              && Math.abs(now - frontMovedAt) < answer.margin();
-      if (now < answer.overdue()
-          || queued
+      boolean coming = Math.abs(now - advancedAt) < answer.margin();
+      if (now < answer.overdue() + (coming ? deferredMs : 0)
+          || (flight.end() > seen && coming)
           || (flight.end() > unsaved && Math.abs(now - reportedAt) < answer.margin())) {
         break;
       }
@@ -275,14 +290,15 @@ final class OutboundSession {
    * Some unconfirmed symbol must be in the span. Between contacts that are too short for all of it,
    * a relay has time enough to pass it on.
    */
-  Frame.Spare spare(Window window) {
+  Frame.Spare spare(Window window, boolean endless) {
     return stripes.repair(
-        window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+        endless
+            && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
   }
 
   /** The latest symbols are known to be still in a queue. */
   void stillQueued(long now) {
-    frontMovedAt = now;
+    advancedAt = now;
   }
 
   Stream<Flight> flights() {
@@ -307,6 +323,7 @@ final class OutboundSession {
         Flight flight = requireNonNull(flights.floorEntry(at)).getValue();
         long end = Math.min(run.to(), flight.end());
         unconfirmed.remove(at, end);
+        outcomes.settled(span.largest(at, end), flight.sentAt(), released);
         if (released) {
           outcomes.released(flight.lane(), flight.indexOf(at), flight.indexOf(end));
         } else {
