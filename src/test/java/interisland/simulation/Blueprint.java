@@ -81,6 +81,12 @@ public final class Blueprint {
     return this;
   }
 
+  /** Gives the link that was added last a cap of so many bytes a day, each way. */
+  public Blueprint capped(long bytesPerDay) {
+    contacts.subList(contacts.size() - 2, contacts.size()).replaceAll(each -> new NoisyContact(each.contact().capped(bytesPerDay), each.noise()));
+    return this;
+  }
+
   /** Mission seconds for each second of the nodes' own timers. */
   public Blueprint speed(double missionSecondsPerSecond) {
     speed = missionSecondsPerSecond;

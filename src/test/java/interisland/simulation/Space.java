@@ -27,6 +27,7 @@ public final class Space {
     final String from;
     final String to;
     final List<NoisyContact> contacts = new ArrayList<>();
+    final Caps caps = new Caps();
     private LinkModel model;
     private long bytes;
 
@@ -47,6 +48,10 @@ public final class Space {
       this.to = to;
       model = new LinkModel(contacts, List.of(), List.of(), random);
     }
+
+    private void count(int datagramBytes, long now) {
+ caps.count(datagramBytes, contacts, now);
+ }
 
     public long bytes() {
       return bytes;
@@ -159,6 +164,7 @@ public final class Space {
       @Override
       public void keepAlive(String to) {
         keepalives++;
+        direction(from, to).count(KEEPALIVE_BYTES, world.now());
       }
 
       @Override
@@ -171,6 +177,7 @@ public final class Space {
   private void carry(Direction direction, int sender, byte[] datagram) {
     world.record(datagram);
     tap.accept(direction.from, datagram);
+    direction.count(datagram.length, world.now());
     direction.bytes += ConvergenceLayer.isSpare(datagram) ? 0 : datagram.length;
     direction.model.setDown(direction.down);
     if (!direction.down) {

@@ -96,6 +96,9 @@ public enum AlarmKind {
       "A followed origin's heartbeat, sent 6 minutes after its last word (2 hours, through"
           + " a hub), is a minute overdue. This finds a cut beyond a relay",
       "Check that island and the links to it"),
+  LINK_CAPPED(
+      "A contact's `max_bytes_per_day` holds back messages. The alarm says which",
+      "Wait, raise the cap, or replicate less over that link"),
   LINK_LOSSY(
       "The link to a neighbour carries under half of the plan's rate, or over half of 2,048 packets to it were lost, with hundreds still to be"
           + " delivered. It clears with a better sample, or once little is left and most packets"

@@ -24,7 +24,7 @@ final class Copies {
   /** A packet for which no host waits takes one part in so many of a link, after its first copy. */
   private static final int SHARE = 200;
 
-  /** A later acknowledgement makes up for a lost one. */
+  /** A later acknowledgement makes up for a lost one. A scarce cap affords no more for any packet. */
   private static final int OF_AN_ACKNOWLEDGEMENT = 2;
 
   /** Where no report can come, the packet's source answers for it after so many. */
@@ -87,7 +87,7 @@ final class Copies {
     long gapMs = Math.max(firstAgeMs, window.sendingMs((packet.awaited() ? 2 : SHARE) * bytes));
     Sent entry = new Sent(frame, inContact, gapMs, reportable);
     entry.left =
-        packet.priority() == Packet.ACK_PRIORITY
+        packet.priority() == Packet.ACK_PRIORITY || window.isScarce()
             ? OF_AN_ACKNOWLEDGEMENT
             : reportable ? Integer.MAX_VALUE : WITHOUT_A_WAY_BACK;
     entry.dueAt = inContact + Math.max(firstAgeMs, window.sendingMs(2 * bytes));

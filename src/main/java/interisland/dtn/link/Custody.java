@@ -1,4 +1,5 @@
 package interisland.dtn.link;
+import java.util.Optional;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -62,6 +63,7 @@ public final class Custody {
   private static final int SHELVES = 1;
   private static final int FLIGHTS = 2;
   private static final int LAST_PULSES = 30;
+  private static final int SPENDING = 31;
   private static final byte[] SILENT = Keyspace.POST.key(7).toBytes();
   private static final int SHARED = 0x80;
 
@@ -203,6 +205,15 @@ public final class Custody {
     return silent;
   }
 
+  /** What senders have reported of a party whose contacts have a cap. Any thread may call. */
+  Optional<Spending> spending(String party) {
+    return Optional.ofNullable(store.get(spendingKey(party))).map(row -> Cbor.decode(row, Spending.class));
+  }
+
+  private static byte[] spendingKey(String party) {
+    return Keyspace.POST.key(SPENDING).text(party).toBytes();
+  }
+
   /** Sorts multicast packets by the plan at this time, round the silent. */
   public MulticastSplitter sorter(Topology topology, long time) {
     return new MulticastSplitter(topology, silent(), time);
@@ -213,6 +224,7 @@ public final class Custody {
     progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
     release(progress.released());
     progress.ended().forEach(flight -> store.delete(key(flight)));
+    progress.spent().forEach(each -> store.put(spendingKey(each.party()), Cbor.encode(each)));
     if (progress.silent() != null) {
       silent = Set.copyOf(progress.silent());
       store.put(SILENT, Cbor.encode(progress.silent()));

@@ -52,6 +52,17 @@ public record CustodyQueue(
     return straight(Packet.LOWEST_PRIORITY, neighbour);
   }
 
+  /** What its packets are, for an operator. */
+  String contents() {
+    return switch (priority) {
+      case Packet.ACK_PRIORITY, Packet.ROUTINE_PRIORITY -> "acknowledgements";
+      case Packet.NOTICE_PRIORITY, Packet.LOWEST_PRIORITY -> "news of the directory";
+      case Packet.REPLY_PRIORITY -> "replies";
+      case Packet.BULK_PRIORITY -> "changes";
+      default -> priority < Packet.REPLY_PRIORITY ? "requests" : "copies of zones";
+    };
+  }
+
   @Override
   public int compareTo(CustodyQueue other) {
     return ORDER.compare(this, other);

@@ -18,6 +18,7 @@ final class HopReceiver {
 
   private static final long REPORT_REAL_MS = 25;
   private static final long MAX_REPORT_PAUSE_MS = 200;
+  private static final long SCARCE_REPORT_PAUSE_MS = 1000;
 
   /** Reports take at most one part in so many of a thin return link. */
   private static final int REPORT_SHARE = 3;
@@ -118,6 +119,8 @@ final class HopReceiver {
                 timing.clock().during(REPORT_REAL_MS),
                 REPORT_SHARE * window.sendingMs(reportBytes)),
             Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
+    interval = window.isScarce() ? Math.max(interval, SCARCE_REPORT_PAUSE_MS) : interval;
+    boolean sparing = timing.isShort() || window.isScarce();
     loneInterval =
         timing.isShort()
             ? interval
@@ -126,9 +129,9 @@ final class HopReceiver {
                 Math.max(Copies.FIRST_AGE_MS, timing.roundTrip() / LONE_PAUSES_A_ROUND_TRIP));
     for (InboundSession session : sessions.values()) {
       if (!awaitsRide(session)
-          && session.reportDue(now, interval(session), timing.isShort())
+          && session.reportDue(now, interval(session), sparing)
           && (session.hasNews() || !full.getAsBoolean())) {
-        Frame.Report report = session.report(now, timing.isShort());
+        Frame.Report report = session.report(now, sparing);
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
         return report;
       }

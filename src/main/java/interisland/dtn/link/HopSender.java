@@ -1,4 +1,5 @@
 package interisland.dtn.link;
+import java.util.stream.Collectors;
 
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +54,8 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Probes take at most one part in so many of the link. */
   private static final int PROBE_SHARE = 500;
 
+  private static final int PROBE_SHARE_OF_A_CAP = 16;
+  private static final long DAY_MS = 86_400_000;
   private static final long MAX_SHORT_PROBE_PAUSE_MS = 15_000;
 
   /**
@@ -114,6 +117,8 @@ final class HopSender implements OutboundSession.Outcomes {
   private boolean behind;
   private boolean lastWasUncoded;
   private boolean reliesOnSpare;
+  private List<CustodyQueue> capped = List.of();
+  private long silentSince;
 
   HopSender(
       String neighbour,
@@ -154,6 +159,7 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
+    capped = capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
     timing.setRealRate(rate.isBelowPlan() ? rate.bitsPerSecond() : Long.MAX_VALUE);
@@ -169,10 +175,13 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
+      silentSince = silent ? silentSince : now;
       setSilent(true);
     }
     if (silent) {
       backlog.setHold(neighbour, hold(timing, now));
+    } else {
+      size.answering(now);
     }
     schedule.forgetBefore(spared());
     deferred.limitTo(spared());
@@ -198,6 +207,21 @@ final class HopSender implements OutboundSession.Outcomes {
             + window.sendingMs(PATIENCE_PACKETS * BundleFraming.MAX_PACKET_BYTES);
   }
 
+  /** Sets aside, until the next tick, the lanes that the contact's cap holds back. */
+  void allow(Budget.Leave leave) {
+    if (leave == Budget.Leave.ALL) {
+      capped = List.of();
+    } else {
+      capped = Stream.concat(capped.stream(), lanes.stream()).filter(lane -> !leave.admits(lane)).distinct().toList();
+      lanes.removeAll(capped);
+    }
+  }
+
+  /** What the cap holds back, in words. Empty if nothing. */
+  String heldByCap() {
+    return capped.stream().map(CustodyQueue::contents).distinct().collect(Collectors.joining(", "));
+  }
+
   private boolean isOurs(OutboundSession session) {
     return session.equals(current) || session.equals(uncoded) || isLone(session);
   }
@@ -216,11 +240,11 @@ final class HopSender implements OutboundSession.Outcomes {
       contactStart = window.startMs();
       redundancy.contactOpened();
     }
-    redundancy.passTime(now, window.bitsPerSecond());
+    redundancy.passTime(now, window.isCapped() ? 0 : window.bitsPerSecond());
     schedule.passTime(window, now, timing.clock().speed());
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
-    if (silent && Math.abs(now - probedAt) >= probePause(window, timing)) {
+    if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), cappedProbePause(window, now))) {
       probedAt = now;
       return hold(timing, now) == Backlog.Hold.INVITED
           ? new Frame.Invitation()
@@ -381,19 +405,17 @@ final class HopSender implements OutboundSession.Outcomes {
         session.giveUpGaps(report);
       }
     }
-    answered(now);
+    answered(timing, now);
     answeredOnly = false;
   }
 
-  void answered(long now) {
-    int datagramBytes = size.datagramBytes();
-    size.answered(now);
-    if (silent || size.datagramBytes() < datagramBytes) {
-      rate.lossExplained();
+  void answered(Timing timing, long now) {
+    if (silent) {
+      rate.silenceEnded();
     }
     answeredOnly |= silent;
     answeredAt = now;
-    pulses.answered();
+    pulses.heardAt(now - timing.roundTrip());
     setSilent(false);
   }
 
@@ -411,7 +433,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   boolean hasWork() {
-    return silent || !lanes.isEmpty() || unconfirmed() > 0 || copies.hasWork();
+    return silent || !capped.isEmpty() || !lanes.isEmpty() || unconfirmed() > 0 || copies.hasWork();
   }
 
   long unconfirmed() {
@@ -504,6 +526,10 @@ final class HopSender implements OutboundSession.Outcomes {
         taken++;
         backlog.sent(lane, packet.length, now);
         Packet read = Packet.read(packet);
+        if (read.pulse() && !pulses.takeTurn(read, window, now)) {
+          released(lane, index.getAsLong(), index.getAsLong() + 1);
+          continue;
+        }
         if (read.pulse() && !pulses.isDoubted(timing, now)) {
           released(lane, index.getAsLong(), index.getAsLong() + 1);
           return pulses.send(packet, now);
@@ -577,6 +603,13 @@ final class HopSender implements OutboundSession.Outcomes {
     return Math.max(
         Math.max(timing.clock().during(PROBE_REAL_MS), timing.roundTrip() / 16),
         timing.isShort() ? Math.min(MAX_SHORT_PROBE_PAUSE_MS, forShare) : forShare);
+  }
+
+  /** Under a cap, pauses double until probes take only their share of it. */
+  private long cappedProbePause(Window window, long now) {
+    return window.isCapped()
+        ? Math.min(now - silentSince, DAY_MS * PROBE_BYTES * PROBE_SHARE_OF_A_CAP / window.maxBytesPerDay())
+        : 0;
   }
 
   /** If the neighbour is silent, the next probe leaves at once. */

@@ -28,7 +28,7 @@ final class Keepalive {
   private boolean hailOwed;
 
   static boolean isNeededIn(Window window, long now) {
-    return window.isOpen(now) && window.delayAt(now) <= MAX_DELAY_MS;
+    return window.isOpen(now) && !window.isScarce() && window.delayAt(now) <= MAX_DELAY_MS;
   }
 
   void sent(long now) {

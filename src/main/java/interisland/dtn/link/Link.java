@@ -64,6 +64,7 @@ public final class Link {
 
   private static final long BUSY_POLL_MS = 10;
   private static final long POLL_MS = 100;
+  private static final long CAPPED_POLL_MS = 2000;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
 
   /** A silent neighbour with nothing due rests this long for each one that is silent. */
@@ -101,6 +102,8 @@ public final class Link {
 
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
+  private final Map<String, Budget> budgets = new HashMap<>();
+  private final Set<Budget> spent = new LinkedHashSet<>();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
@@ -147,6 +150,8 @@ public final class Link {
         .execute(
             () -> {
               leading = true;
+ budgets.clear();
+ spent.clear();
               progress = Progress.none();
               reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
@@ -456,12 +461,27 @@ public final class Link {
     if (wait > 0) {
       return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
     }
-    Frame frame = neighbour.next(window, now, node.wire().spareShare());
+    Budget.Leave leave = window.isCapped() ? budget(window).leave(window, now) : Budget.Leave.ALL;
+    neighbour.sender.allow(leave);
+    if (leave == Budget.Leave.NOTHING) {
+      return CAPPED_POLL_MS;
+    }
+    if (window.isCapped() && !budget(window).isRecorded(window, now)) {
+      reportProgress();
+      return BUSY_POLL_MS;
+    }
+    Frame frame = neighbour.next(window, now, window.isCapped() ? 0 : node.wire().spareShare());
+    if (frame == null && leave == Budget.Leave.URGENT && !neighbour.isExchanging()) {
+      return CAPPED_POLL_MS;
+    }
     if (frame == null) {
       double repairIn = neighbour.sender.waitMs(window, neighbour.timing);
       return pollMs(Math.min(repairIn, neighbour.receiver.waitMs(now)));
     }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
+      if (window.isCapped() && !budget(window).spend(window, datagram.length, now)) {
+        break;
+      }
       pacer.sent(window, datagram.length);
       if (isData(frame)) {
         node.wire().send(window.to(), datagram);
@@ -470,6 +490,12 @@ public final class Link {
       }
     }
     return 0;
+  }
+
+  private Budget budget(Window window) {
+    Budget budget = budgets.computeIfAbsent(window.to(), party -> new Budget(party, custody));
+    spent.add(budget);
+    return budget;
   }
 
   /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
@@ -514,6 +540,7 @@ public final class Link {
       neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
       neighbour.sender.closeFlight();
       watchLoss(neighbour);
+      watchCap(neighbour);
       keepAlive(neighbour, now);
       if (neighbour.receiver.giveUpRide(now)) {
         activate(neighbour, 0);
@@ -531,10 +558,22 @@ public final class Link {
   private void keepAlive(Neighbour neighbour, long now) {
     if (leading && node.wire().needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
       if (neighbour.checkKeepalive(now)) {
-        node.wire().keepAlive(neighbour.name);
+        Window window = neighbour.timing.window(now).orElseThrow();
+        if (!window.isCapped() || budget(window).spendOnKeepalive(window, now)) {
+          node.wire().keepAlive(neighbour.name);
+        }
       } else if (neighbour.keepalive.owesHail()) {
         activate(neighbour, 0);
       }
+    }
+  }
+
+  private void watchCap(Neighbour neighbour) {
+    String waiting = neighbour.sender.heldByCap();
+    if (waiting.isEmpty() || !topology.knows(neighbour.name)) {
+      node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
+    } else {
+      node.alarms().raise(AlarmKind.LINK_CAPPED, neighbour.name, "max_bytes_per_day holds back " + waiting + ". They leave as earlier traffic becomes a day old");
     }
   }
 
@@ -572,7 +611,9 @@ public final class Link {
             progress.ended(),
             progress.released(),
             astray,
-            astray.isEmpty() && silent.equals(reportedSilent) ? null : silent);
+            astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
+ spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
+ spent.clear();
     if (!all.isEmpty()) {
       reportedSilent = silent;
       progress = Progress.none();

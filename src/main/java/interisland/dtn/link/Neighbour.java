@@ -60,7 +60,7 @@ final class Neighbour {
                   now,
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, timing, now);
-      case Frame.Probe(boolean answer) when answer -> sender.answered(now);
+      case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
       case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
       case Frame.SizeProbe(int probed) -> sizeToAnswer = probed;
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
@@ -134,6 +134,11 @@ final class Neighbour {
   Stream<Span> largeSpans() {
     return Stream.concat(sender.spans(), receiver.spans())
         .filter(span -> span.size() >= Encoder.MAX_WINDOW);
+  }
+
+  /** Whether a report is owed either way. */
+  boolean isExchanging() {
+    return receiver.hasWork() || sender.unconfirmed() > 0;
   }
 
   boolean hasWork() {

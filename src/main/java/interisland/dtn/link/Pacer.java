@@ -16,8 +16,8 @@ final class Pacer {
   double readyAt(Window window, long now, double speed) {
     double guard = Math.min(GUARD_MS * speed, (window.endMs() - window.startMs()) / 20.0);
     double packet = millis(window, BundleFraming.MAX_PACKET_BYTES);
-    // The bound matters after the clock has stepped back.
-    freeAt = Math.clamp(freeAt, now - BURST_MS * speed, now + packet);
+    // The bound matters after the clock has stepped back. It leaves room for a bundle in fragments.
+    freeAt = Math.clamp(freeAt, now - BURST_MS * speed, now + 2 * packet);
     freeAt = Math.max(freeAt, (double) Math.min(now, window.startMs()));
     double ready = Math.max(freeAt, window.startMs() + guard);
     boolean fits = Math.max(ready, (double) now) + packet + guard <= window.endMs();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param astray multicast packets whose next custodian is no longer the way, and which are to be
  *     sorted again
  * @param silent the neighbours that are silent now, or null if that is no news
+ * @param spent for each party whose contacts have a cap, and that has been sent more
  */
 public record Progress(
     List<Flight> begun,
@@ -23,9 +24,10 @@ public record Progress(
     List<Release> released,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Release> astray,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> silent) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> silent,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Spending> spent) {
   public Progress(List<Flight> begun, List<Flight> ended, List<Release> released) {
-    this(begun, ended, released, List.of(), null);
+    this(begun, ended, released, List.of(), null, List.of());
   }
 
   /** The packets of a lane from one index up to, and not including, another. */
@@ -45,6 +47,6 @@ public record Progress(
         && ended.isEmpty()
         && released.isEmpty()
         && astray.isEmpty()
-        && silent == null;
+&& spent.isEmpty() && silent == null;
   }
 }

@@ -1,4 +1,9 @@
 package interisland.dtn.link;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.HashMap;
+import interisland.federation.plan.Window;
 
 /**
  * Sends {@link Packet#pulse pulses} to one neighbour, once each, and keeps none. Their reports show
@@ -8,28 +13,52 @@ final class PulseSender {
   /** A report may wait this long to ride on one of its sender's own pulses. */
   static final long RIDE_MS = 65_000;
 
-  private static final long NONE = Long.MAX_VALUE;
+  /** Of pulses that leave closer together, only the first is timed. */
+  private static final long TIMED_EVERY_MS = 10_000;
+
+  private static final int MAX_TIMED = 1024;
 
   /** A receiver remembers so many, so that it takes none twice. */
   private static final int REMEMBERED = 8;
 
+  private record Kind(long source, long destination, int priority, long topic) {}
+
   private final int session;
+  private final Map<Kind, Long> turns = new HashMap<>();
   private long next;
-  private long unansweredSince = NONE;
+  private final Deque<Long> unanswered = new ArrayDeque<>();
 
   PulseSender(int session) {
     this.session = session;
   }
 
+  /** Whether this pulse may leave. Under a scarce cap, each kind of pulse gets an equal share. */
+  boolean takeTurn(Packet pulse, Window window, long now) {
+    if (!window.isScarce()) {
+      return true;
+    }
+    Kind kind = new Kind(pulse.source(), pulse.destination(), pulse.priority(), pulse.topic());
+    Long last = turns.get(kind);
+    boolean due = last == null || Math.abs(now - last) >= window.heartbeatPauseMs() * turns.size();
+    if (due) {
+      turns.put(kind, now);
+    }
+    return due;
+  }
+
   Frame.Once send(byte[] packet, long now) {
-    unansweredSince = Math.min(unansweredSince, now);
+    unanswered.removeIf(sentAt -> sentAt > now); // the clock was ahead
+    if (unanswered.isEmpty() || (unanswered.size() < MAX_TIMED && now - unanswered.getLast() >= TIMED_EVERY_MS)) {
+      unanswered.add(now);
+    }
     long sequence = next++;
     return new Frame.Once(
         new Frame.Source(session, sequence, Math.max(0, sequence - REMEMBERED), packet), null);
   }
 
-  void answered() {
-    unansweredSince = NONE;
+  /** The neighbour has shown that it heard us at about this time of ours. */
+  void heardAt(long time) {
+    unanswered.removeIf(sentAt -> sentAt <= time);
   }
 
   /**
@@ -37,9 +66,9 @@ final class PulseSender {
    * as any other packet, and finds out.
    */
   boolean isDoubted(Timing timing, long now) {
-    return now - RIDE_MS > unansweredSince
+    return !unanswered.isEmpty() && now - RIDE_MS > unanswered.getFirst()
         && timing
-            .answer(unansweredSince)
+            .answer(unanswered.getFirst())
             .filter(answer -> answer.overdue() + RIDE_MS < now)
             .isPresent();
   }

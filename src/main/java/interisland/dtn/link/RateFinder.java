@@ -33,6 +33,7 @@ final class RateFinder {
 
   // While it is unknown, the rate halves again and again as packets outrun their reports.
   private static final int FIRST_PACKETS = 32;
+  private static final long FIRST_MS = 200;
   private static final int PACKETS_A_CONFIRMED = 3;
   private static final double PACKETS_A_HALVING = 16;
   private static final double LEAST_WARY_BITS_PER_SECOND = 16_000;
@@ -98,7 +99,7 @@ final class RateFinder {
     if (prompt && now - sentAt > FORGET_MS) {
       endTrial((double) planned);
       wary = true;
-      credit = FIRST_PACKETS;
+      credit = firstPackets();
     }
     wary &= prompt;
     credit--;
@@ -119,9 +120,13 @@ final class RateFinder {
     credit += PACKETS_A_CONFIRMED * packets;
   }
 
-  /** What was lost to a cut, or for its size, says nothing of the rate. */
-  void lossExplained() {
-    credit = Math.max(credit, FIRST_PACKETS);
+  /** What a cut has taken says nothing of the rate. */
+  void silenceEnded() {
+    credit = Math.max(credit, firstPackets());
+  }
+
+  private long firstPackets() {
+    return Math.max(FIRST_PACKETS, planned * FIRST_MS / 8000 / BundleFraming.MAX_PACKET_BYTES);
   }
 
   void report(Frame.Report report, Timing timing) {
@@ -154,7 +159,7 @@ final class RateFinder {
     if (shares.getMax() < SUSPECT_BELOW * usual && carried < rate) {
       beginTrial(carried, Math.sqrt(shares.getMax() * usual));
     } else if (rate < planned && --samplesToWait < 0) {
-      beginTrial(Math.min((double) planned, rate * gain), usual / Math.sqrt(FIRST_GAIN));
+      beginTrial(Math.min((double) planned, rate * gain), HEADROOM * usual);
     }
   }
 

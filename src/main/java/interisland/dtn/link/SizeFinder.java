@@ -10,7 +10,7 @@ final class SizeFinder {
   /** A full bundle whole, in halves, in thirds (which fit any IPv4 path) and in eighths. */
   private static final int[] SIZES = {BundleFraming.MAX_DATAGRAM_BYTES, 800, 548, 256};
 
-  /** A packet must be lost so often, with an answer from the neighbour before each next try. */
+  /** For each step, a packet must be lost so often, with an answer from the neighbour before each next try. */
   private static final int LOSSES = 2;
 
   private static final long PROOF_MS = 1000;
@@ -57,8 +57,7 @@ final class SizeFinder {
   }
 
   void lost(int packetBytes, long sentAt) {
-    boolean large =
-        step + 1 < SIZES.length && packetBytes + BundleFraming.OVERHEAD_BYTES > SIZES[step + 1];
+    boolean large = stepBelow(packetBytes) < SIZES.length;
     boolean proven = packetBytes <= provenBytes && sentAt <= provenAt;
     if (large && !proven && !awaitsAnswer && sentAt >= triesFrom) {
       suspectBytes = Math.max(suspectBytes, packetBytes);
@@ -67,13 +66,22 @@ final class SizeFinder {
     }
   }
 
-  /** An answer shows that small datagrams pass, so that the last loss may be no cut. */
-  void answered(long now) {
+  /** The neighbour is not silent. So small datagrams pass, and the last loss may be no cut. */
+  void answering(long now) {
     triesFrom = awaitsAnswer ? now : triesFrom;
     awaitsAnswer = false;
-    if (losses >= LOSSES) {
-      moveTo(step + 1);
+    if (losses > 0 && losses >= LOSSES * (stepBelow(suspectBytes) - step)) {
+      moveTo(stepBelow(suspectBytes));
     }
+  }
+
+  /** The next step at which this packet's bundle may be split. It may be past the last. */
+  private int stepBelow(int packetBytes) {
+    int next = step + 1;
+    while (next < SIZES.length && SIZES[next] >= packetBytes + BundleFraming.OVERHEAD_BYTES) {
+      next++;
+    }
+    return next;
   }
 
   /** A probe of the next larger size, if one is due. */

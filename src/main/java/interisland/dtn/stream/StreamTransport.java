@@ -156,12 +156,12 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
-  public void pulse(String to, Channel channel, String origin, byte[] message) {
+  public void pulse(String to, Channel channel, String about, byte[] message) {
     if (message.length > MAX_PULSE_BYTES) {
       throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
     }
-    if (topology().knows(origin)) {
-      mail.pulse(to, channel, topology().number(origin), message);
+    if (topology().knows(about)) {
+      mail.pulse(to, channel, topology().number(about), message);
     }
   }
 

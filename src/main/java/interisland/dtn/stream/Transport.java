@@ -91,9 +91,9 @@ public interface Transport {
    * holds up nothing, and is not acknowledged. It is read once, in its place among the channel's
    * messages, or not at all. Only while a command is applied.
    *
-   * @param origin the island that it tells of. It replaces only pulses about the same one.
+   * @param about an island. It replaces only that channel's pulses about the same one.
    */
-  default void pulse(String to, Channel channel, String origin, byte[] message) {
+  default void pulse(String to, Channel channel, String about, byte[] message) {
     send(to, channel, message);
   }
 

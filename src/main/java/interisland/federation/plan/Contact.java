@@ -1,4 +1,7 @@
 package interisland.federation.plan;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +16,7 @@ import java.util.Optional;
  * @param delayMs the light time at its first start
  * @param endDelayMs the light time at its end; between them it changes evenly, in every repeat
  * @param untilMs no repeat starts at or after this time; {@link #FOR_EVER} if they never stop
+ * @param maxBytesPerDay the most that may be sent in any 24 hours, with IP and UDP headers, or 0
  */
 public record Contact(
     String from,
@@ -23,9 +27,15 @@ public record Contact(
     long bitsPerSecond,
     long delayMs,
     long endDelayMs,
-    long untilMs) {
+    long untilMs,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) long maxBytesPerDay) {
   public static final long FOR_EVER = Long.MAX_VALUE;
   public static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
+
+  /** Less would not carry a few full datagrams beside the share that is kept for misses. */
+  public static final long LEAST_BYTES_PER_DAY = 8000;
+
+  public static final long MOST_BYTES_PER_DAY = 1_000_000_000_000_000L;
 
   // Within these, no sum of times along a route can overflow.
   private static final long LAST_MS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
@@ -43,6 +53,16 @@ public record Contact(
       long delayMs,
       long endDelayMs) {
     this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, FOR_EVER);
+  }
+
+  /** A contact with no cap. */
+  public Contact(String from, String to, long startMs, long endMs, long everyMs, long bitsPerSecond, long delayMs, long endDelayMs, long untilMs) {
+    this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, 0);
+  }
+
+  /** The same with a cap of so many bytes a day, or none for 0. */
+  public Contact capped(long bytes) {
+    return new Contact(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, bytes);
   }
 
   /** Why no plan may hold it, or nothing. Every contact from outside must pass this. */
@@ -66,6 +86,9 @@ public record Contact(
     if (Math.min(delayMs, endDelayMs) < 0 || Math.max(delayMs, endDelayMs) > MAX_DELAY_MS) {
       return Optional.of("its light time must be from 0 to 366 days");
     }
+    if (maxBytesPerDay != 0 && (maxBytesPerDay < LEAST_BYTES_PER_DAY || maxBytesPerDay > MOST_BYTES_PER_DAY)) {
+      return Optional.of("its cap must be from 8,000 to 10^15 bytes a day");
+    }
     return Optional.empty();
   }
 
@@ -79,7 +102,7 @@ public record Contact(
         ? Optional.empty()
         : Optional.of(
             new Window(
-                from, to, startMs + shift, endMs + shift, bitsPerSecond, delayMs, endDelayMs));
+                from, to, startMs + shift, endMs + shift, bitsPerSecond, delayMs, endDelayMs, maxBytesPerDay));
   }
 
   /** What is left of this contact around an announced blackout: up to four contacts. */
@@ -114,6 +137,6 @@ public record Contact(
         bitsPerSecond,
         delayMs,
         endDelayMs,
-        until);
+        until, maxBytesPerDay);
   }
 }

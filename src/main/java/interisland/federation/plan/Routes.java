@@ -41,6 +41,16 @@ public final class Routes {
     plan = new Plan(contacts);
   }
 
+  /** How far apart the caps on the way may hold one feed's heartbeats, if so many take turns. */
+  public long heartbeatPauseMs(String from, String to, long time, long feeds) {
+    return (feeds + 1) // the names that are held on demand have heartbeats too
+        * route(from, to, time).stream()
+            .flatMap(route -> route.hops().stream())
+            .flatMap(hop -> plan().currentOrNext(hop.from(), hop.to(), hop.departureMs()).stream())
+            .mapToLong(Window::heartbeatPauseMs)
+            .sum();
+  }
+
   public Plan plan() {
     return plan;
   }

@@ -8,8 +8,27 @@ public record Window(
     long endMs,
     long bitsPerSecond,
     long delayMs,
-    long endDelayMs) {
+    long endDelayMs, long maxBytesPerDay) {
   private static final double BIT_MILLISECONDS_PER_BYTE = 8000;
+
+  /** A heartbeat of 300 bytes each minute takes a quarter of this many bytes a day. */
+  private static final long AMPLE_BYTES_PER_DAY = 4 * 300 * 1440;
+
+  private static final long MINUTE_MS = 60_000;
+
+  public boolean isCapped() {
+    return maxBytesPerDay > 0;
+  }
+
+  /** Whether its cap is too low for all that an idle link usually carries. */
+  public boolean isScarce() {
+    return isCapped() && maxBytesPerDay < AMPLE_BYTES_PER_DAY;
+  }
+
+  /** The pause between heartbeats that keeps them to a quarter of a scarce cap, or else 0. */
+  public long heartbeatPauseMs() {
+    return isScarce() ? MINUTE_MS * AMPLE_BYTES_PER_DAY / maxBytesPerDay : 0;
+  }
 
   public boolean isOpen(long time) {
     return startMs <= time && time < endMs;
@@ -39,10 +58,10 @@ public record Window(
 
   /** The same at another rate. */
   public Window at(long otherBitsPerSecond) {
-    return new Window(from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs);
+    return new Window(from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs, maxBytesPerDay);
   }
 
   Contact part(long start, long end) {
-    return new Contact(from, to, start, end, 0, bitsPerSecond, delayAt(start), delayAt(end));
+    return new Contact(from, to, start, end, 0, bitsPerSecond, delayAt(start), delayAt(end)).capped(maxBytesPerDay);
   }
 }

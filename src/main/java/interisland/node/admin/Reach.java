@@ -69,6 +69,9 @@ final class Reach {
       // A hub's own traffic says nothing of the origins behind it.
       long heardAt = Math.max(pulse.time(), heard.getOrDefault(pulse.origin(), 0L));
       long nextBeat = heardAt + QUIET_MS + marginMs;
+      if (nextBeat < now) {
+        nextBeat += routes.heartbeatPauseMs(pulse.upstream(), self, now, feeds.getOrDefault(pulse.upstream(), 1L));
+      }
       long turnMs =
           isPassedOn(pulse)
               ? Math.max(HUB_QUIET_MS, HUB_TURN_MS * feeds.getOrDefault(pulse.upstream(), 0L))

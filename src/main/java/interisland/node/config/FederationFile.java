@@ -168,6 +168,9 @@ public final class FederationFile {
     if (contact.endDelayMs() != contact.delayMs()) {
       entry.put("end_delay_s", contact.endDelayMs() / 1000.0);
     }
+    if (contact.maxBytesPerDay() != 0) {
+      entry.put("max_bytes_per_day", contact.maxBytesPerDay());
+    }
     return entry;
   }
 

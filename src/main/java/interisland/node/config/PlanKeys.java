@@ -46,6 +46,7 @@ record PlanKeys(
     if (delay - endDelay >= length) {
       throw section.key("end_delay_s").fault("the delay cannot shrink as fast as time passes");
     }
+    long cap = section.optional("max_bytes_per_day").map(v -> Math.round(v.number((double) Contact.LEAST_BYTES_PER_DAY, (double) Contact.MOST_BYTES_PER_DAY))).orElse(0L);
     List<Contact> contacts =
         spans.stream()
             .map(
@@ -59,7 +60,7 @@ record PlanKeys(
                         rate,
                         delay,
                         endDelay,
-                        until))
+                        until, cap))
             .toList();
     contacts
         .getFirst()

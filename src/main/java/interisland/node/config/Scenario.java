@@ -249,7 +249,7 @@ public record Scenario(
                     c.bitsPerSecond(),
                     c.delayMs(),
                     c.endDelayMs(),
-                    c.untilMs() == Contact.FOR_EVER ? Contact.FOR_EVER : c.untilMs() + startMs))
+                    c.untilMs() == Contact.FOR_EVER ? Contact.FOR_EVER : c.untilMs() + startMs, c.maxBytesPerDay()))
         .toList();
   }
 }

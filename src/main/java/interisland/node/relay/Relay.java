@@ -129,6 +129,9 @@ public final class Relay implements Link.Keeper, Notices {
     transit.record(
         progress, topology, node.clock().now(), progress.astray().isEmpty() || !isFull());
     custody.flush();
+    if (!progress.spent().isEmpty()) {
+      sync(); // a cap must hold through a loss of power
+    }
   }
 
   @Override

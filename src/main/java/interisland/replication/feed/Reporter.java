@@ -78,14 +78,19 @@ final class Reporter {
     }
     boolean due =
         state.unreported.isEmpty()
-            ? context.since(Math.max(state.heardAt, state.reportedAt))
-                >= context.atLeast(SILENCE_MS, SILENCE_REAL_MS) + 2 * quietMs
+            ? isSilent(upstream, state, quietMs)
             : state.unreported.size() >= ZONES_A_REPORT || hasGathered(state);
     due |=
         state.parkedBytes > 0
             && context.since(state.reportedAt)
                 >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
     return due && context.transport().room(upstream, Transport.Channel.CONTROL) > 0;
+  }
+
+  private boolean isSilent(String upstream, Feed.State state, long quietMs) {
+    long lateMs = context.since(Math.max(state.heardAt, state.reportedAt)) - context.atLeast(SILENCE_MS, SILENCE_REAL_MS) - 2 * quietMs;
+    long now = context.replica().clock().now();
+    return lateMs >= 0 && lateMs >= 2 * context.transport().routes().heartbeatPauseMs(upstream, context.island(), now, 1);
   }
 
   /** Acknowledgements only free history, so while messages keep coming they are few. */

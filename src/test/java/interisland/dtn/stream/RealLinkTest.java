@@ -38,7 +38,8 @@ class RealLinkTest {
     open(PLANNED, delayMs, loss(loss, 1).through(new Modem(rate, 1500)));
     int messages = (int) (rate / 8 * 600 / 20_000);
     assertThat(deliver(messages)).as("ten minutes of payload").isLessThan(14 * MINUTE);
-    assertThat(there.bytes + there.spareBytes).isLessThan(messages * 20_000L * 3 / 2);
+    long untilItIsKnown = PLANNED / 8 * (4 * delayMs + SECOND) / SECOND;
+    assertThat(there.bytes + there.spareBytes).isLessThan(messages * 25_000L + untilItIsKnown);
     assertThat(hop().bitsPerSecond()).isBetween(rate * 7 / 10, rate * 13 / 10);
   }
 

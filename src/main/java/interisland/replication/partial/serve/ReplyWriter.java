@@ -597,7 +597,7 @@ public final class ReplyWriter {
                 more)
             .toBytes();
     if (pulse) {
-      transport.pulse(to.island, Transport.Channel.REPLY, replica.island(), message);
+      transport.pulse(to.island, Transport.Channel.REPLY, to.island, message);
       return;
     }
     if (message.length <= Transport.MAX_MESSAGE_BYTES) {

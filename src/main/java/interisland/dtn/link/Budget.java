@@ -1,0 +1,91 @@
+package interisland.dtn.link;
+
+import interisland.federation.plan.Window;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds what leaves for one party under the daily cap of its contacts, in any 24 hours. A sender is
+ * never more than a small <em>advance</em> ahead of the {@link Spending} that the custody has
+ * recorded, and the next sender counts that advance as spent. So no restart or change of leader
+ * breaks the cap. See journal/daily-caps.md.
+ */
+final class Budget {
+  /** What may leave now. */
+  enum Leave {
+    ALL,
+    /** What is left is kept for requests, replies and the reports on them. */
+    URGENT,
+    NOTHING;
+
+    boolean admits(CustodyQueue lane) {
+      int priority = lane.priority();
+      boolean urgent = priority == Packet.ACK_PRIORITY || (priority > Packet.NOTICE_PRIORITY && priority < Packet.BULK_PRIORITY);
+      return this == ALL || (this == URGENT && urgent);
+    }
+  }
+
+  /** A full bundle, in as many fragments as it may take. */
+  private static final int LARGEST_FRAME_BYTES = 2200;
+
+  private static final int ADVANCES_A_DAY = 64;
+  private static final int KEPT_ONE_IN = 4;
+
+  private final Custody custody;
+  private final String party;
+  private @Nullable Spending spending;
+  private long recorded = -1;
+  private long told = -1;
+
+  Budget(String party, Custody custody) {
+    this.party = party;
+    this.custody = custody;
+  }
+
+  /** Whether the custody has recorded enough of what was sent for another frame to leave. */
+  boolean isRecorded(Window window, long now) {
+    long total = spending(window, now).total();
+    if (recorded < 0 || total + LARGEST_FRAME_BYTES > recorded + advance(window)) {
+      recorded = custody.spending(party).map(Spending::total).orElse(-1L);
+    }
+    return recorded >= 0 && total + LARGEST_FRAME_BYTES <= recorded + advance(window);
+  }
+
+  Leave leave(Window window, long now) {
+    long left = window.maxBytesPerDay() - spending(window, now).inLastDay(now) - LARGEST_FRAME_BYTES;
+    return left < 0 ? Leave.NOTHING : left < window.maxBytesPerDay() / KEPT_ONE_IN ? Leave.URGENT : Leave.ALL;
+  }
+
+  /** Counts a datagram as sent, unless it must not leave. */
+  boolean spend(Window window, int datagramBytes, long now) {
+    Spending next = spending(window, now).plus(datagramBytes + BundleFraming.IP_AND_UDP_BYTES, now);
+    boolean fits = next.inLastDay(now) <= window.maxBytesPerDay() && recorded >= 0 && next.total() <= recorded + advance(window);
+    spending = fits ? next : spending;
+    return fits;
+  }
+
+  boolean spendOnKeepalive(Window window, long now) {
+    return leave(window, now) == Leave.ALL && isRecorded(window, now) && spend(window, ConvergenceLayer.KEEPALIVE_BYTES, now);
+  }
+
+  /** What the custody is to record, if that has changed since the last call. */
+  @Nullable Spending takeNews() {
+    if (spending == null || spending.total() == told) {
+      return null;
+    }
+    told = spending.total();
+    return spending;
+  }
+
+  private Spending spending(Window window, long now) {
+    if (spending == null) {
+      spending = custody.spending(party).map(last -> last.plus(advance(window), now)).orElse(Spending.none(party));
+    } else if (spending.isAheadOf(now)) {
+      spending = spending.plus(0, now);
+    }
+    return spending;
+  }
+
+  private static long advance(Window window) {
+    return Math.max(LARGEST_FRAME_BYTES, window.maxBytesPerDay() / ADVANCES_A_DAY);
+  }
+}

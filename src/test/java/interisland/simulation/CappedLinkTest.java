@@ -1,0 +1,132 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static interisland.simulation.World.DAY;
+import static interisland.simulation.World.HOUR;
+import static interisland.simulation.World.MINUTE;
+import static interisland.simulation.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import interisland.base.health.Alarms;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.link.ConvergenceLayer;
+import interisland.node.config.Scenario.Noise;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.simulation.Blueprint.Hours;
+import interisland.ticket.Question;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A site whose link may carry 16 kB a day each way. {@link Caps} checks every datagram. */
+class CappedLinkTest {
+  private static final long CAP = 16_000;
+  private static final int SPEED = 20;
+
+  private World world;
+
+  @Test
+  void anIdleSiteLeavesHalfOfItsCapAndGetsItsMissesAnswered() {
+    open();
+    miss(9);
+    run(DAY);
+    long down = bytes("shore", "ship");
+    long up = bytes("ship", "shore");
+    run(DAY);
+    System.out.println("# "+down+" "+up+" "+(bytes("shore", "ship") - down)+" "+(bytes("ship", "shore") - up)); //DBG
+    assertThat(bytes("shore", "ship") - down).isPositive().isLessThan(CAP / 2);
+    assertThat(bytes("ship", "shore") - up).isLessThan(CAP / 2);
+    assertThat(alarms()).isEmpty();
+    for (int host = 0; host < 5; host++) {
+      miss(host);
+    }
+  }
+
+  @Test
+  void changesWaitUnderAnAlarmWhileMissesPassAndRestartsGainNothing() {
+    open();
+    run(DAY + HOUR);
+    var random = new SplittableRandom(1);
+    var records =
+        IntStream.range(0, 200)
+            .mapToObj(
+                number -> {
+                  byte[] noise = new byte[100];
+                  random.nextBytes(noise);
+                  return RecordText.parse("k%d.shore. 300 IN TXT %s".formatted(number, HexFormat.of().formatHex(noise)));
+                })
+            .toList();
+    var updater = machine("shore").gateway().updater();
+    world.await(updater.apply(List.of(new Transaction(Name.of("shore."), List.of(), records))));
+    run(HOUR);
+    assertThat(alarms()).anyMatch(alarm -> alarm.contains("holds back changes"));
+    miss(0);
+    for (int restart = 0; restart < 3; restart++) {
+      machine("shore").kill();
+      machine("shore").start();
+      run(HOUR);
+    }
+    run(4 * DAY);
+    assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
+    assertThat(alarms()).isEmpty();
+  }
+
+  private void open() {
+ var follow = List.of(ZonePattern.of("shore."));
+    var shore = List.of(zone("shore.", ""), zone("far.shore.", "*.@ 300 IN A 10.0.0.1\n"));
+    Blueprint blueprint =
+        new Blueprint()
+            .speed(SPEED)
+            .island(new Blueprint.Island("shore", 1, List.of(Name.of("shore.")), shore, List.of(), true))
+            .island(new Blueprint.Island("ship", 1, List.of(Name.of("ship.")), List.of(zone("ship.", "")), follow, true))
+            .link("shore", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE)
+            .capped(CAP);
+    world = new World(blueprint, 1).start();
+  }
+
+  private static OwnZone zone(String apex, String more) {
+    String text = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n" + more;
+    return new OwnZone(ZoneFiles.parse(text.replace("@", apex), apex), 30 * DAY);
+  }
+
+  private void miss(int host) {
+    Name name = Name.of("host" + host + ".far.shore.");
+    var desk = machine("ship").gateway().desk();
+    world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), name, Type.A, false));
+    run(2 * MINUTE);
+    assertThat(lookUp(name, Type.A)).isEqualTo(Answer.Status.OK);
+    System.out.println("# miss "+bytes("shore", "ship")+" "+bytes("ship", "shore")); //DBG
+  }
+
+  private Answer.Status lookUp(Name name, int type) {
+    var zones = machine("ship").gateway().fence().latest().zones();
+    return Hosts.lookUp(machine("ship"), zones, new Question(name, type, false)).status();
+  }
+
+  private long bytes(String from, String to) {
+    return world.space.direction(from, to).caps.bytes();
+  }
+
+  private void run(long missionMs) {
+    world.run(missionMs / SPEED);
+  }
+
+  private Machine machine(String island) {
+    return world.site(island).machines().getFirst();
+  }
+
+  private List<String> alarms() {
+    return world.machines().flatMap(machine -> machine.alarms().active().stream()).map(Object::toString).toList();
+  }
+}
