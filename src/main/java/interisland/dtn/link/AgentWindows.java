@@ -55,7 +55,7 @@ final class AgentWindows {
         end,
         contact.bitsPerSecond(),
         contact.delayAt(start),
-        contact.delayAt(end));
+        contact.delayAt(end), contact.maxBytesPerDay());
   }
 
   private static Window contact(Plan plan, Hop hop) {
