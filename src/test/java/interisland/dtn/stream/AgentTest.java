@@ -11,7 +11,11 @@ import interisland.dtn.stream.Space.Hours;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two islands with another implementation's agent between them, which stores all that it gets. */
 class AgentTest {
@@ -113,6 +117,27 @@ class AgentTest {
     space.run(HOUR - MINUTE);
     assertThat(second.given).isZero();
     arrives(Channel.DELTA, 30, MINUTE + 18 * SECOND);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void holdingBundlesBackCostsNoTimeUnderAnyPlan(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    plan(hours(random), random.nextLong(10 * MINUTE), hours(random), RATE / random.nextInt(1, 20));
+    space.run(random.nextLong(HOUR));
+    long planned = space.routes.arrival("a", "b", space.clock.now() + 3 * SECOND).orElseThrow();
+    a.write("b", Channel.DELTA, 1, 5000);
+    arrives(Channel.DELTA, 1, planned + 3 * SECOND - space.clock.now());
+  }
+
+  private static Hours hours(SplittableRandom random) {
+    long start = random.nextLong(20 * MINUTE);
+    long length = random.nextLong(MINUTE, 20 * MINUTE);
+    return new Hours(start, start + length, length + random.nextInt(3) * random.nextLong(HOUR / 4));
   }
 
   private void plan(Hours first, long delayMs, Hours onward, long onwardRate) {

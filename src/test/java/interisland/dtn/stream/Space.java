@@ -34,6 +34,9 @@ final class Space {
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
 
+  /** What a connection takes. */
+  static final int LARGEST_BUNDLE = 40_000;
+
   private static final byte SOURCE_FRAME = 0x20;
   private static final byte LONE_FRAME = 0x29;
   private static final byte ONCE_FRAME = 0x2a;
@@ -54,6 +57,7 @@ final class Space {
     long largest;
     long refused;
 
+    ConvergenceLayer.Carrier carrier = ConvergenceLayer.Carrier.DATAGRAMS;
     boolean down;
     BooleanSupplier drop = () -> false;
   }
@@ -180,6 +184,16 @@ final class Space {
       @Override
       public void send(String party, byte[] datagram) {
         wire.send(party, datagram);
+      }
+
+      @Override
+      public Carrier carrier(String party) {
+        return direction(from, party).carrier;
+      }
+
+      @Override
+      public int largestBundle(String party) {
+        return LARGEST_BUNDLE;
       }
 
       @Override

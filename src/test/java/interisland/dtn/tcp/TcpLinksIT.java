@@ -65,7 +65,7 @@ class TcpLinksIT {
         lab.restart(THARSIS.get(dead));
       }
       lab.lab().kill("orbiter");
-      eventually(() -> assertThat(lab.curl("earth-1", "/v1/status").ok()).contains("cannot-send"));
+      eventually(() -> assertThat(lab.curl("earth-1", "/v1/status").out()).contains("cannot-send"));
       lab.lab().start("orbiter", Shell.LAUNCHER);
       eventually(
           () -> assertThat(lab.dig("tharsis-1", "library.earth.", "NS")).contains("NOERROR"));
