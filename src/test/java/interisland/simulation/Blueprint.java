@@ -83,7 +83,9 @@ public final class Blueprint {
 
   /** Gives the link that was added last a cap of so many bytes a day, each way. */
   public Blueprint capped(long bytesPerDay) {
-    contacts.subList(contacts.size() - 2, contacts.size()).replaceAll(each -> new NoisyContact(each.contact().capped(bytesPerDay), each.noise()));
+    contacts
+        .subList(contacts.size() - 2, contacts.size())
+        .replaceAll(each -> new NoisyContact(each.contact().capped(bytesPerDay), each.noise()));
     return this;
   }
 

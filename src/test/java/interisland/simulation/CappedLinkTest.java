@@ -1,16 +1,12 @@
 package interisland.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static interisland.simulation.World.DAY;
 import static interisland.simulation.World.HOUR;
 import static interisland.simulation.World.MINUTE;
-import static interisland.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import interisland.base.health.Alarms;
+
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.dtn.link.ConvergenceLayer;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
@@ -19,15 +15,12 @@ import interisland.ticket.Question;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.xbill.DNS.Type;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 /** A site whose link may carry 16 kB a day each way. {@link Caps} checks every datagram. */
 class CappedLinkTest {
@@ -44,7 +37,15 @@ class CappedLinkTest {
     long down = bytes("shore", "ship");
     long up = bytes("ship", "shore");
     run(DAY);
-    System.out.println("# "+down+" "+up+" "+(bytes("shore", "ship") - down)+" "+(bytes("ship", "shore") - up)); //DBG
+    System.out.println(
+        "# "
+            + down
+            + " "
+            + up
+            + " "
+            + (bytes("shore", "ship") - down)
+            + " "
+            + (bytes("ship", "shore") - up)); // DBG
     assertThat(bytes("shore", "ship") - down).isPositive().isLessThan(CAP / 2);
     assertThat(bytes("ship", "shore") - up).isLessThan(CAP / 2);
     assertThat(alarms()).isEmpty();
@@ -64,7 +65,9 @@ class CappedLinkTest {
                 number -> {
                   byte[] noise = new byte[100];
                   random.nextBytes(noise);
-                  return RecordText.parse("k%d.shore. 300 IN TXT %s".formatted(number, HexFormat.of().formatHex(noise)));
+                  return RecordText.parse(
+                      "k%d.shore. 300 IN TXT %s"
+                          .formatted(number, HexFormat.of().formatHex(noise)));
                 })
             .toList();
     var updater = machine("shore").gateway().updater();
@@ -83,13 +86,17 @@ class CappedLinkTest {
   }
 
   private void open() {
- var follow = List.of(ZonePattern.of("shore."));
+    var follow = List.of(ZonePattern.of("shore."));
     var shore = List.of(zone("shore.", ""), zone("far.shore.", "*.@ 300 IN A 10.0.0.1\n"));
     Blueprint blueprint =
         new Blueprint()
             .speed(SPEED)
-            .island(new Blueprint.Island("shore", 1, List.of(Name.of("shore.")), shore, List.of(), true))
-            .island(new Blueprint.Island("ship", 1, List.of(Name.of("ship.")), List.of(zone("ship.", "")), follow, true))
+            .island(
+                new Blueprint.Island(
+                    "shore", 1, List.of(Name.of("shore.")), shore, List.of(), true))
+            .island(
+                new Blueprint.Island(
+                    "ship", 1, List.of(Name.of("ship.")), List.of(zone("ship.", "")), follow, true))
             .link("shore", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE)
             .capped(CAP);
     world = new World(blueprint, 1).start();
@@ -106,7 +113,7 @@ class CappedLinkTest {
     world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), name, Type.A, false));
     run(2 * MINUTE);
     assertThat(lookUp(name, Type.A)).isEqualTo(Answer.Status.OK);
-    System.out.println("# miss "+bytes("shore", "ship")+" "+bytes("ship", "shore")); //DBG
+    System.out.println("# miss " + bytes("shore", "ship") + " " + bytes("ship", "shore")); // DBG
   }
 
   private Answer.Status lookUp(Name name, int type) {
@@ -127,6 +134,10 @@ class CappedLinkTest {
   }
 
   private List<String> alarms() {
-    return world.machines().flatMap(machine -> machine.alarms().active().stream()).map(Object::toString).toList();
+    return world
+        .machines()
+        .flatMap(machine -> machine.alarms().active().stream())
+        .map(Object::toString)
+        .toList();
   }
 }

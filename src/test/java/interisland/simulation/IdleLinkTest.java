@@ -162,7 +162,7 @@ class IdleLinkTest {
     long before = world.space.keepalives();
     run(2 * HOUR);
     long keepalives = world.space.keepalives() - before;
-    System.out.println("# "+12*bytes.get()+" + "+12*32*keepalives); //DBG
+    System.out.println("# " + 12 * bytes.get() + " + " + 12 * 32 * keepalives); // DBG
     return 12 * (bytes.get() + keepalives * (ConvergenceLayer.KEEPALIVE_BYTES + IP_AND_UDP_BYTES));
   }
 

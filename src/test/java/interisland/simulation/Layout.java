@@ -236,7 +236,8 @@ final class Layout {
         random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900),
         noise.through(modem(new SplittableRandom(every + 1), bitsPerSecond)));
     // One in five has a cap, of all that it could carry, so that no promise of time is affected.
-    blueprint.capped(new SplittableRandom(every + 2).nextInt(5) == 0 ? bitsPerSecond / 8 * 86_400 : 0);
+    blueprint.capped(
+        new SplittableRandom(every + 2).nextInt(5) == 0 ? bitsPerSecond / 8 * 86_400 : 0);
   }
 
   /** One link in four carries less than planned, and one in six drops large datagrams. */

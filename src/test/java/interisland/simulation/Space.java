@@ -50,8 +50,8 @@ public final class Space {
     }
 
     private void count(int datagramBytes, long now) {
- caps.count(datagramBytes, contacts, now);
- }
+      caps.count(datagramBytes, contacts, now);
+    }
 
     public long bytes() {
       return bytes;

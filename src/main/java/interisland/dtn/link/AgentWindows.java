@@ -55,7 +55,8 @@ final class AgentWindows {
         end,
         contact.bitsPerSecond(),
         contact.delayAt(start),
-        contact.delayAt(end), contact.maxBytesPerDay());
+        contact.delayAt(end),
+        contact.maxBytesPerDay());
   }
 
   private static Window contact(Plan plan, Hop hop) {

@@ -19,7 +19,9 @@ final class Budget {
 
     boolean admits(CustodyQueue lane) {
       int priority = lane.priority();
-      boolean urgent = priority == Packet.ACK_PRIORITY || (priority > Packet.NOTICE_PRIORITY && priority < Packet.BULK_PRIORITY);
+      boolean urgent =
+          priority == Packet.ACK_PRIORITY
+              || (priority > Packet.NOTICE_PRIORITY && priority < Packet.BULK_PRIORITY);
       return this == ALL || (this == URGENT && urgent);
     }
   }
@@ -51,20 +53,28 @@ final class Budget {
   }
 
   Leave leave(Window window, long now) {
-    long left = window.maxBytesPerDay() - spending(window, now).inLastDay(now) - LARGEST_FRAME_BYTES;
-    return left < 0 ? Leave.NOTHING : left < window.maxBytesPerDay() / KEPT_ONE_IN ? Leave.URGENT : Leave.ALL;
+    long left =
+        window.maxBytesPerDay() - spending(window, now).inLastDay(now) - LARGEST_FRAME_BYTES;
+    return left < 0
+        ? Leave.NOTHING
+        : left < window.maxBytesPerDay() / KEPT_ONE_IN ? Leave.URGENT : Leave.ALL;
   }
 
   /** Counts a datagram as sent, unless it must not leave. */
   boolean spend(Window window, int datagramBytes, long now) {
     Spending next = spending(window, now).plus(datagramBytes + BundleFraming.IP_AND_UDP_BYTES, now);
-    boolean fits = next.inLastDay(now) <= window.maxBytesPerDay() && recorded >= 0 && next.total() <= recorded + advance(window);
+    boolean fits =
+        next.inLastDay(now) <= window.maxBytesPerDay()
+            && recorded >= 0
+            && next.total() <= recorded + advance(window);
     spending = fits ? next : spending;
     return fits;
   }
 
   boolean spendOnKeepalive(Window window, long now) {
-    return leave(window, now) == Leave.ALL && isRecorded(window, now) && spend(window, ConvergenceLayer.KEEPALIVE_BYTES, now);
+    return leave(window, now) == Leave.ALL
+        && isRecorded(window, now)
+        && spend(window, ConvergenceLayer.KEEPALIVE_BYTES, now);
   }
 
   /** What the custody is to record, if that has changed since the last call. */
@@ -78,7 +88,11 @@ final class Budget {
 
   private Spending spending(Window window, long now) {
     if (spending == null) {
-      spending = custody.spending(party).map(last -> last.plus(advance(window), now)).orElse(Spending.none(party));
+      spending =
+          custody
+              .spending(party)
+              .map(last -> last.plus(advance(window), now))
+              .orElse(Spending.none(party));
     } else if (spending.isAheadOf(now)) {
       spending = spending.plus(0, now);
     }

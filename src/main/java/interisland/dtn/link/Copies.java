@@ -24,7 +24,9 @@ final class Copies {
   /** A packet for which no host waits takes one part in so many of a link, after its first copy. */
   private static final int SHARE = 200;
 
-  /** A later acknowledgement makes up for a lost one. A scarce cap affords no more for any packet. */
+  /**
+   * A later acknowledgement makes up for a lost one. A scarce cap affords no more for any packet.
+   */
   private static final int OF_AN_ACKNOWLEDGEMENT = 2;
 
   /** Where no report can come, the packet's source answers for it after so many. */

@@ -1,5 +1,4 @@
 package interisland.dtn.link;
-import java.util.Optional;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -12,6 +11,7 @@ import interisland.base.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -207,7 +207,8 @@ public final class Custody {
 
   /** What senders have reported of a party whose contacts have a cap. Any thread may call. */
   Optional<Spending> spending(String party) {
-    return Optional.ofNullable(store.get(spendingKey(party))).map(row -> Cbor.decode(row, Spending.class));
+    return Optional.ofNullable(store.get(spendingKey(party)))
+        .map(row -> Cbor.decode(row, Spending.class));
   }
 
   private static byte[] spendingKey(String party) {

@@ -1,5 +1,4 @@
 package interisland.dtn.link;
-import java.util.stream.Collectors;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +215,11 @@ final class HopSender implements OutboundSession.Outcomes {
     if (leave == Budget.Leave.ALL) {
       capped = List.of();
     } else {
-      capped = Stream.concat(capped.stream(), lanes.stream()).filter(lane -> !leave.admits(lane)).distinct().toList();
+      capped =
+          Stream.concat(capped.stream(), lanes.stream())
+              .filter(lane -> !leave.admits(lane))
+              .distinct()
+              .toList();
       lanes.removeAll(capped);
     }
   }
@@ -247,8 +251,8 @@ final class HopSender implements OutboundSession.Outcomes {
     schedule.passTime(window, now, timing.clock().speed());
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
-long pauseMs = Math.max(cappedProbePause(window, now), queue.probePauseMs(timing, now));
-if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), pauseMs)) {
+    long pauseMs = Math.max(cappedProbePause(window, now), queue.probePauseMs(timing, now));
+    if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), pauseMs)) {
       probedAt = now;
       queue.probeSent();
       return hold(timing, now) == Backlog.Hold.INVITED
@@ -637,7 +641,9 @@ if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), p
   /** Under a cap, pauses double until probes take only their share of it. */
   private long cappedProbePause(Window window, long now) {
     return window.isCapped()
-        ? Math.min(now - silentSince, DAY_MS * PROBE_BYTES * PROBE_SHARE_OF_A_CAP / window.maxBytesPerDay())
+        ? Math.min(
+            now - silentSince,
+            DAY_MS * PROBE_BYTES * PROBE_SHARE_OF_A_CAP / window.maxBytesPerDay())
         : 0;
   }
 

@@ -157,8 +157,8 @@ public final class Link {
         .execute(
             () -> {
               leading = true;
- budgets.clear();
- spent.clear();
+              budgets.clear();
+              spent.clear();
               progress = Progress.none();
               reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
@@ -541,7 +541,7 @@ public final class Link {
     return topology.knows(party)
         ? datagrams(neighbour(party), new Frame.Probe(false), node.clock().now())
         : List.of();
-}
+  }
 
   private Budget budget(Window window) {
     Budget budget = budgets.computeIfAbsent(window.to(), party -> new Budget(party, custody));
@@ -637,7 +637,13 @@ public final class Link {
     if (waiting.isEmpty() || !topology.knows(neighbour.name)) {
       node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
     } else {
-      node.alarms().raise(AlarmKind.LINK_CAPPED, neighbour.name, "max_bytes_per_day holds back " + waiting + ". They leave as earlier traffic becomes a day old");
+      node.alarms()
+          .raise(
+              AlarmKind.LINK_CAPPED,
+              neighbour.name,
+              "max_bytes_per_day holds back "
+                  + waiting
+                  + ". They leave as earlier traffic becomes a day old");
     }
   }
 
@@ -676,8 +682,8 @@ public final class Link {
             progress.released(),
             astray,
             astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
- spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
- spent.clear();
+            spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
+    spent.clear();
     if (!all.isEmpty()) {
       reportedSilent = silent;
       progress = Progress.none();

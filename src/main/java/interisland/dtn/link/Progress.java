@@ -25,7 +25,8 @@ public record Progress(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Release> astray,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> silent,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Spending> spent) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Spending> spent) {
   public Progress(List<Flight> begun, List<Flight> ended, List<Release> released) {
     this(begun, ended, released, List.of(), null, List.of());
   }
@@ -47,6 +48,7 @@ public record Progress(
         && ended.isEmpty()
         && released.isEmpty()
         && astray.isEmpty()
-&& spent.isEmpty() && silent == null;
+        && spent.isEmpty()
+        && silent == null;
   }
 }

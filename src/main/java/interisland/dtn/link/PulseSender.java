@@ -1,9 +1,10 @@
 package interisland.dtn.link;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.HashMap;
+
 import interisland.federation.plan.Window;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Sends {@link Packet#pulse pulses} to one neighbour, once each, and keeps none. Their reports show
@@ -48,7 +49,8 @@ final class PulseSender {
 
   Frame.Once send(byte[] packet, long now) {
     unanswered.removeIf(sentAt -> sentAt > now); // the clock was ahead
-    if (unanswered.isEmpty() || (unanswered.size() < MAX_TIMED && now - unanswered.getLast() >= TIMED_EVERY_MS)) {
+    if (unanswered.isEmpty()
+        || (unanswered.size() < MAX_TIMED && now - unanswered.getLast() >= TIMED_EVERY_MS)) {
       unanswered.add(now);
     }
     long sequence = next++;
@@ -66,7 +68,8 @@ final class PulseSender {
    * as any other packet, and finds out.
    */
   boolean isDoubted(Timing timing, long now) {
-    return !unanswered.isEmpty() && now - RIDE_MS > unanswered.getFirst()
+    return !unanswered.isEmpty()
+        && now - RIDE_MS > unanswered.getFirst()
         && timing
             .answer(unanswered.getFirst())
             .filter(answer -> answer.overdue() + RIDE_MS < now)

@@ -10,7 +10,10 @@ final class SizeFinder {
   /** A full bundle whole, in halves, in thirds (which fit any IPv4 path) and in eighths. */
   private static final int[] SIZES = {BundleFraming.MAX_DATAGRAM_BYTES, 800, 548, 256};
 
-  /** For each step, a packet must be lost so often, with an answer from the neighbour before each next try. */
+  /**
+   * For each step, a packet must be lost so often, with an answer from the neighbour before each
+   * next try.
+   */
   private static final int LOSSES = 2;
 
   private static final long PROOF_MS = 1000;

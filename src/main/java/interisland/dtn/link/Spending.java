@@ -23,7 +23,9 @@ public record Spending(String party, long total, SortedMap<Long, Long> hours) {
   Spending plus(long bytes, long now) {
     long hour = now / HOUR_MS;
     SortedMap<Long, Long> kept = new TreeMap<>();
-    hours.tailMap(hour - EARLIER_HOURS).forEach((at, its) -> kept.merge(Math.min(at, hour), its, Long::sum));
+    hours
+        .tailMap(hour - EARLIER_HOURS)
+        .forEach((at, its) -> kept.merge(Math.min(at, hour), its, Long::sum));
     kept.merge(hour, bytes, Long::sum);
     return new Spending(party, total + bytes, kept);
   }
@@ -33,6 +35,8 @@ public record Spending(String party, long total, SortedMap<Long, Long> hours) {
   }
 
   long inLastDay(long now) {
-    return hours.tailMap(now / HOUR_MS - EARLIER_HOURS).values().stream().mapToLong(Long::longValue).sum();
+    return hours.tailMap(now / HOUR_MS - EARLIER_HOURS).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 }

@@ -1,8 +1,8 @@
 package interisland.federation.plan;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +28,8 @@ public record Contact(
     long delayMs,
     long endDelayMs,
     long untilMs,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) long maxBytesPerDay) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long maxBytesPerDay) {
   public static final long FOR_EVER = Long.MAX_VALUE;
   public static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
 
@@ -56,13 +57,23 @@ public record Contact(
   }
 
   /** A contact with no cap. */
-  public Contact(String from, String to, long startMs, long endMs, long everyMs, long bitsPerSecond, long delayMs, long endDelayMs, long untilMs) {
+  public Contact(
+      String from,
+      String to,
+      long startMs,
+      long endMs,
+      long everyMs,
+      long bitsPerSecond,
+      long delayMs,
+      long endDelayMs,
+      long untilMs) {
     this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, 0);
   }
 
   /** The same with a cap of so many bytes a day, or none for 0. */
   public Contact capped(long bytes) {
-    return new Contact(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, bytes);
+    return new Contact(
+        from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, bytes);
   }
 
   /** Why no plan may hold it, or nothing. Every contact from outside must pass this. */
@@ -86,7 +97,8 @@ public record Contact(
     if (Math.min(delayMs, endDelayMs) < 0 || Math.max(delayMs, endDelayMs) > MAX_DELAY_MS) {
       return Optional.of("its light time must be from 0 to 366 days");
     }
-    if (maxBytesPerDay != 0 && (maxBytesPerDay < LEAST_BYTES_PER_DAY || maxBytesPerDay > MOST_BYTES_PER_DAY)) {
+    if (maxBytesPerDay != 0
+        && (maxBytesPerDay < LEAST_BYTES_PER_DAY || maxBytesPerDay > MOST_BYTES_PER_DAY)) {
       return Optional.of("its cap must be from 8,000 to 10^15 bytes a day");
     }
     return Optional.empty();
@@ -102,7 +114,14 @@ public record Contact(
         ? Optional.empty()
         : Optional.of(
             new Window(
-                from, to, startMs + shift, endMs + shift, bitsPerSecond, delayMs, endDelayMs, maxBytesPerDay));
+                from,
+                to,
+                startMs + shift,
+                endMs + shift,
+                bitsPerSecond,
+                delayMs,
+                endDelayMs,
+                maxBytesPerDay));
   }
 
   /** What is left of this contact around an announced blackout: up to four contacts. */
@@ -137,6 +156,7 @@ public record Contact(
         bitsPerSecond,
         delayMs,
         endDelayMs,
-        until, maxBytesPerDay);
+        until,
+        maxBytesPerDay);
   }
 }

@@ -8,7 +8,8 @@ public record Window(
     long endMs,
     long bitsPerSecond,
     long delayMs,
-    long endDelayMs, long maxBytesPerDay) {
+    long endDelayMs,
+    long maxBytesPerDay) {
   private static final double BIT_MILLISECONDS_PER_BYTE = 8000;
 
   /** A heartbeat of 300 bytes each minute takes a quarter of this many bytes a day. */
@@ -58,10 +59,12 @@ public record Window(
 
   /** The same at another rate. */
   public Window at(long otherBitsPerSecond) {
-    return new Window(from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs, maxBytesPerDay);
+    return new Window(
+        from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs, maxBytesPerDay);
   }
 
   Contact part(long start, long end) {
-    return new Contact(from, to, start, end, 0, bitsPerSecond, delayAt(start), delayAt(end)).capped(maxBytesPerDay);
+    return new Contact(from, to, start, end, 0, bitsPerSecond, delayAt(start), delayAt(end))
+        .capped(maxBytesPerDay);
   }
 }

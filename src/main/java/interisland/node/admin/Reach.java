@@ -70,7 +70,9 @@ final class Reach {
       long heardAt = Math.max(pulse.time(), heard.getOrDefault(pulse.origin(), 0L));
       long nextBeat = heardAt + QUIET_MS + marginMs;
       if (nextBeat < now) {
-        nextBeat += routes.heartbeatPauseMs(pulse.upstream(), self, now, feeds.getOrDefault(pulse.upstream(), 1L));
+        nextBeat +=
+            routes.heartbeatPauseMs(
+                pulse.upstream(), self, now, feeds.getOrDefault(pulse.upstream(), 1L));
       }
       long turnMs =
           isPassedOn(pulse)

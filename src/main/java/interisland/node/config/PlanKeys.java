@@ -46,7 +46,16 @@ record PlanKeys(
     if (delay - endDelay >= length) {
       throw section.key("end_delay_s").fault("the delay cannot shrink as fast as time passes");
     }
-    long cap = section.optional("max_bytes_per_day").map(v -> Math.round(v.number((double) Contact.LEAST_BYTES_PER_DAY, (double) Contact.MOST_BYTES_PER_DAY))).orElse(0L);
+    long cap =
+        section
+            .optional("max_bytes_per_day")
+            .map(
+                v ->
+                    Math.round(
+                        v.number(
+                            (double) Contact.LEAST_BYTES_PER_DAY,
+                            (double) Contact.MOST_BYTES_PER_DAY)))
+            .orElse(0L);
     List<Contact> contacts =
         spans.stream()
             .map(
@@ -60,7 +69,8 @@ record PlanKeys(
                         rate,
                         delay,
                         endDelay,
-                        until, cap))
+                        until,
+                        cap))
             .toList();
     contacts
         .getFirst()

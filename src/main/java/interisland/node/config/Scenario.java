@@ -249,7 +249,8 @@ public record Scenario(
                     c.bitsPerSecond(),
                     c.delayMs(),
                     c.endDelayMs(),
-                    c.untilMs() == Contact.FOR_EVER ? Contact.FOR_EVER : c.untilMs() + startMs, c.maxBytesPerDay()))
+                    c.untilMs() == Contact.FOR_EVER ? Contact.FOR_EVER : c.untilMs() + startMs,
+                    c.maxBytesPerDay()))
         .toList();
   }
 }

@@ -88,9 +88,15 @@ final class Reporter {
   }
 
   private boolean isSilent(String upstream, Feed.State state, long quietMs) {
-    long lateMs = context.since(Math.max(state.heardAt, state.reportedAt)) - context.atLeast(SILENCE_MS, SILENCE_REAL_MS) - 2 * quietMs;
+    long lateMs =
+        context.since(Math.max(state.heardAt, state.reportedAt))
+            - context.atLeast(SILENCE_MS, SILENCE_REAL_MS)
+            - 2 * quietMs;
     long now = context.replica().clock().now();
-    return lateMs >= 0 && lateMs >= 2 * context.transport().routes().heartbeatPauseMs(upstream, context.island(), now, 1);
+    return lateMs >= 0
+        && lateMs
+            >= 2
+                * context.transport().routes().heartbeatPauseMs(upstream, context.island(), now, 1);
   }
 
   /** Acknowledgements only free history, so while messages keep coming they are few. */
