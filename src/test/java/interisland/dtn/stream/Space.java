@@ -226,11 +226,14 @@ final class Space {
         recorded.add(datagram);
       }
       long now = clock.now() * 1000;
+      // A connection queues what a modem would drop.
+      int queueMicros =
+          direction.carrier == ConvergenceLayer.Carrier.DATAGRAMS ? 20_000 : 1_000_000;
       LinkModel.Fate fate =
           direction.model.offer(
               now,
               datagram.length,
-              (long) (20_000 * clock.speed()),
+              (long) (queueMicros * clock.speed()),
               at ->
                   ether.scheduleNanos(
                       (long) ((double) (at - now) * 1000 / clock.speed()),
