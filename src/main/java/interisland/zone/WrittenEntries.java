@@ -1,5 +1,7 @@
 package interisland.zone;
 
+import java.util.ArrayList;
+import java.util.List;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
@@ -12,7 +14,11 @@ final class WrittenEntries {
   /** The memory of this many names is fetched at once, so that their cache misses overlap. */
   private static final int AHEAD = 32;
 
-  private ByteWriter kept = new ByteWriter(0);
+  /** A run is ended at this size, so that no long array has to grow. */
+  private static final int RUN_BYTES = 8 << 10;
+
+  private final List<ByteWriter> full = new ArrayList<>(0);
+  private ByteWriter last = new ByteWriter(0);
   private long bytes;
 
   long bytes() {
@@ -20,19 +26,35 @@ final class WrittenEntries {
   }
 
   void add(Node entry) {
-    if (hasRoom(entry.recordsTo() + 1)) {
-      kept.sized(entry.bytes(), 0, entry.recordsTo());
+    if (hasRoom(entry.recordsTo() + ByteWriter.varintBytes(entry.recordsTo()))) {
+      if (last.size() + entry.recordsTo() + Integer.BYTES > RUN_BYTES) {
+        full.add(last);
+        last = new ByteWriter(RUN_BYTES);
+      }
+      last.sized(entry.bytes(), 0, entry.recordsTo());
     }
   }
 
+  /** The later ones must not be used again. */
   void addAll(WrittenEntries later) {
-    if (hasRoom(later.bytes)) {
-      kept.raw(later.kept.array(), 0, later.kept.size());
+    if (!hasRoom(later.bytes)) {
+      return;
+    }
+    if (last.size() + later.bytes <= RUN_BYTES && later.full.isEmpty()) {
+      last.raw(later.last.array(), 0, later.last.size());
+    } else {
+      full.add(last);
+      full.addAll(later.full);
+      last = later.last;
     }
   }
 
   void write(ByteWriter out) {
-    out.sized(kept.array(), 0, kept.size());
+    out.varint(bytes);
+    for (ByteWriter run : full) {
+      out.raw(run.array(), 0, run.size());
+    }
+    out.raw(last.array(), 0, last.size());
   }
 
   /** Writes into a table the entries that {@link #write} put at this place in the bytes. */
@@ -64,8 +86,8 @@ final class WrittenEntries {
 
   private boolean hasRoom(long more) {
     bytes += more;
-    if (bytes > ZoneEditor.MAX_CHANGE_BYTES && kept.size() > 0) {
-      kept = new ByteWriter(0);
+    if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
+      full.clear();
     }
     return bytes <= ZoneEditor.MAX_CHANGE_BYTES;
   }

@@ -1,5 +1,6 @@
 package interisland.base.codec;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -38,11 +39,31 @@ public final class ByteWriter {
 
   /** Unsigned LEB128. */
   public ByteWriter varint(long value) {
+    reserve(varintBytes(value));
+    size = putVarint(bytes, size, value);
+    return this;
+  }
+
+  public static int varintBytes(long value) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+  }
+
+  /** Writes a {@link #varint} into an array, and returns where it ends. */
+  public static int putVarint(byte[] into, int from, long value) {
+    int at = from;
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      u8((int) rest | 0x80);
+      into[at++] = (byte) (rest | 0x80);
     }
-    return u8((int) rest);
+    into[at] = (byte) rest;
+    return at + 1;
+  }
+
+  /** Writes as {@link #sized} does into an array, and returns where that ends. */
+  public static int putSized(byte[] into, int from, byte[] value, int offset, int length) {
+    int at = putVarint(into, from, length);
+    System.arraycopy(value, offset, into, at, length);
+    return at + length;
   }
 
   public ByteWriter raw(byte[] value) {
@@ -83,6 +104,11 @@ public final class ByteWriter {
     reserve(length);
     size += length;
     return size - length;
+  }
+
+  /** Drops what follows this many bytes. */
+  public void cut(int length) {
+    size = Objects.checkIndex(length, size + 1);
   }
 
   public void clear() {

@@ -18,6 +18,10 @@ public final class Edits {
   public static final int MAX_BYTES = 40 << 20;
 
   private static final int KEPT_BYTES = 1 << 20;
+
+  /** The most that a record's type, TTL and two lengths take in a delta. */
+  private static final int MAX_NUMBERS_BYTES = 18;
+
   private static final int NAME = 0;
   private static final int DELETES = 1;
   private static final int ADDS = 2;
@@ -30,6 +34,8 @@ public final class Edits {
   private long[] hashes = new long[1];
   private Rr soa = new Rr(Name.ROOT, 0, 0, new byte[0]);
   private int count;
+  private int deleted;
+  private int added;
 
   /** Takes edits that are in the order of {@link Edit#sorted}, in place of any others. */
   Edits set(Rr nextSoa, List<Edit> edits) {
@@ -42,7 +48,7 @@ public final class Edits {
       }
       beginEdit(owner.wire(), owner.length(), owner.hash(), bytesBefore);
       edit.deletes().forEach(this::append);
-      beginAdds();
+      beginAdds(edit.deletes().size(), edit.adds().size());
       edit.adds().forEach(this::append);
       endEdit();
     }
@@ -109,23 +115,26 @@ public final class Edits {
       throw tooLarge();
     }
     soa.write(delta);
-    writeList(delta, DELETES);
-    writeList(delta, ADDS);
+    writeList(delta, DELETES, deleted);
+    writeList(delta, ADDS, added);
   }
 
-  private void writeList(ByteWriter delta, int list) {
+  private void writeList(ByteWriter delta, int list, int records) {
     byte[] bytes = bytes();
-    int records = 0;
-    for (int mark = list; mark < count * MARKS; mark += MARKS) {
-      records += Records.count(bytes, marks[mark], marks[mark + 1]);
-    }
     delta.varint(records);
-    for (int edit = 0; edit < count; edit++) {
-      int end = marks[edit * MARKS + list + 1];
-      for (int at = marks[edit * MARKS + list]; at < end; at = Records.next(bytes, at)) {
-        delta.sized(bytes, name(edit), deletes(edit) - name(edit));
-        delta.varint(Records.type(bytes, at)).varint(Records.ttl(bytes, at));
-        delta.sized(bytes, at + Records.HEADER_BYTES, Records.dataLength(bytes, at));
+    for (int mark = 0; mark < count * MARKS; mark += MARKS) {
+      int name = marks[mark + NAME];
+      int nameLength = marks[mark + DELETES] - name;
+      for (int at = marks[mark + list], end = marks[mark + list + 1]; at < end; ) {
+        int dataLength = Records.dataLength(bytes, at);
+        int to = delta.extend(nameLength + dataLength + MAX_NUMBERS_BYTES);
+        byte[] into = delta.array();
+        to = ByteWriter.putSized(into, to, bytes, name, nameLength);
+        to = ByteWriter.putVarint(into, to, Records.type(bytes, at));
+        to = ByteWriter.putVarint(into, to, Records.ttl(bytes, at));
+        at += Records.HEADER_BYTES;
+        delta.cut(ByteWriter.putSized(into, to, bytes, at, dataLength));
+        at += dataLength;
       }
     }
   }
@@ -136,6 +145,8 @@ public final class Edits {
     }
     out.clear();
     count = 0;
+    deleted = 0;
+    added = 0;
     soa = nextSoa;
     append(soa);
   }
@@ -152,7 +163,10 @@ public final class Edits {
     marks[count * MARKS + DELETES] = size();
   }
 
-  void beginAdds() {
+  /** Ends the edit's deletions, given how many there were and how many additions follow. */
+  void beginAdds(int deletes, int adds) {
+    deleted += deletes;
+    added += adds;
     marks[count * MARKS + ADDS] = size();
   }
 

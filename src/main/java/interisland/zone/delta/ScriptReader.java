@@ -110,14 +110,14 @@ public final class ScriptReader {
         before.recordsTo() - before.recordsFrom());
     deletions(before, deletes);
     guesses.near(before);
-    additions(held, adds);
+    additions(held, deletes, adds);
   }
 
   private void newOwner(Held held, boolean first) {
     byte[] near = first ? held.soa().owner().wire() : edits.bytes();
     guesses.near(spell(held, near, first ? 0 : edits.name(edits.count() - 1)));
     edits.beginEdit(spelled, spelledLength, Name.hash(spelled, 0, spelledLength), 0);
-    additions(held, in(Column.COUNTS).count(MAX_EDITS));
+    additions(held, 0, in(Column.COUNTS).count(MAX_EDITS));
   }
 
   private int rank(Namesakes alike) {
@@ -146,10 +146,10 @@ public final class ScriptReader {
     }
   }
 
-  /** Reads them, and ends the edit. */
-  private void additions(Held held, int count) {
+  /** Reads them, and ends the edit, which had this many deletions. */
+  private void additions(Held held, int deletes, int count) {
     int edit = edits.count();
-    edits.beginAdds();
+    edits.beginAdds(deletes, count);
     guesses.start(edit);
     for (int i = 0; i < count; i++) {
       guesses.next();
