@@ -54,30 +54,6 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return name.isWithin(apex) && read(name.wire(), 0, name.length(), name.hash(), into);
   }
 
-  int touch(long hash, boolean deep) {
-    try {
-      return layout.shard(hash).touch(hash, deep);
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
-  }
-
-  /** The index is read for every tag before any entry is, so that the cache misses overlap. */
-  int touch(int[] tags, int count) {
-    try {
-      int sum = 0;
-      for (int i = 0; i < count; i++) {
-        sum += layout.shard(lowestHash(tags[i])).touch(lowestHash(tags[i]), false);
-      }
-      for (int i = 0; i < count; i++) {
-        sum += layout.shard(lowestHash(tags[i])).touchNear(lowestHash(tags[i]));
-      }
-      return sum;
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
-  }
-
   /** For the writer alone, on its latest version. */
   void withTag(int tag, Namesakes into) {
     try {
@@ -164,7 +140,7 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return names.stream();
   }
 
-  private static long lowestHash(int tag) {
+  static long lowestHash(int tag) {
     return (long) tag << (Long.SIZE - Name.TAG_BITS);
   }
 }

@@ -4,6 +4,7 @@ import static interisland.zone.OffHeap.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,21 @@ import org.jspecify.annotations.Nullable;
  * addresses, and another that does nothing but read them. One thread uses it, again and again.
  */
 public final class Prefetcher {
+  /** The most names that a table's writer may ask for at once. */
+  public static final int WRITER_NAMES = 64;
+
   private static final int MAX_NAMES = 256;
+
+  /** Most searches end within this much of the index. Every block has that much after its index. */
+  private static final int PROBED_BYTES = 28;
 
   /** They keep the shards' memory from being freed while it is read. */
   private final @Nullable NameTable[] tables = new NameTable[MAX_NAMES];
 
   private final @Nullable Shard[] shards = new Shard[MAX_NAMES];
   private final long[] hashes = new long[MAX_NAMES];
-  private final long[] addresses = new long[2 * MAX_NAMES];
+  private final long[] addresses =
+      new long[Math.max(2 * MAX_NAMES, Shard.MAX_LINES * WRITER_NAMES)];
   private int count;
 
   /** Keeps the compiler from dropping the reads. */
@@ -53,6 +61,36 @@ public final class Prefetcher {
     Arrays.fill(tables, 0, count, null);
     Arrays.fill(shards, 0, count, null);
     count = 0;
+  }
+
+  /** Fetches what the table's writer needs to change the names with the first of these hashes. */
+  void fetchNames(NameTable table, long[] wanted, int names) {
+    fetchForWriter(table.layout(), wanted, names, false);
+  }
+
+  /** The same for all the names with the first of these tags. */
+  void fetchTags(NameTable table, int[] tags, int names) {
+    for (int i = 0; i < names; i++) {
+      hashes[i] = NameTable.lowestHash(tags[i]);
+    }
+    fetchForWriter(table.layout(), hashes, names, true);
+  }
+
+  private void fetchForWriter(ShardMap layout, long[] wanted, int names, boolean wholeTags) {
+    try {
+      for (int i = 0; i < names; i++) {
+        addresses[2 * i] = layout.shard(wanted[i]).homeAddress(wanted[i]);
+        addresses[2 * i + 1] = addresses[2 * i] + PROBED_BYTES;
+      }
+      read(2 * names);
+      int places = 0;
+      for (int i = 0; i < names; i++) {
+        places = layout.shard(wanted[i]).listLines(wanted[i], wholeTags, addresses, places);
+      }
+      read(places);
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
   }
 
   private void read(int places) {

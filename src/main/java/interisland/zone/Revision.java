@@ -20,10 +20,6 @@ public final class Revision {
   private final Node scratch;
   private boolean open = true;
 
-  /** Keeps the compiler from dropping the reads that fetch memory. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
-
   Revision(Contents contents, Head head, Rr soa, Node scratch) {
     this.contents = contents;
     this.head = head;
@@ -61,8 +57,8 @@ public final class Revision {
   }
 
   /** Reads the memory of the names with the first tags, so that their cache misses overlap. */
-  public void expect(int[] tags, int count) {
-    fetched += latest().touch(tags, count);
+  public void expect(int[] tags, int count, Prefetcher prefetcher) {
+    prefetcher.fetchTags(latest(), tags, count);
   }
 
   /** The entry of a name within the zone, or an empty one. It lasts until the next call. */

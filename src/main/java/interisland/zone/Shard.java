@@ -39,6 +39,9 @@ final class Shard {
   /** The most that appending adds to an entry: a version, an offset and a size. */
   static final int MAX_APPEND_OVERHEAD = 17;
 
+  /** See {@link #listLines}: the place to append, and three cache lines for each of two entries. */
+  static final int MAX_LINES = 7;
+
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
@@ -267,10 +270,6 @@ final class Shard {
     }
   }
 
-  int touch(long hash, boolean deep) {
-    return deep ? touchEntry(likelyOffset(hash)) : word(home(hash, slots));
-  }
-
   /** Where a search for this hash begins. */
   long homeAddress(long hash) {
     return slotAddress(home(hash, slots));
@@ -293,16 +292,24 @@ final class Shard {
     return address + Math.min(offset + 60, capacity - 1);
   }
 
-  /** Reads the entries that {@link #findNear} will. */
-  int touchNear(long lowestHash) {
-    int tagBits = fingerprint(lowestHash, offsetMask) & tagMask();
-    int sum = 0;
-    for (int slot = home(lowestHash, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
-      if ((word & tagMask()) == tagBits) {
-        sum += touchEntry(word);
+  /**
+   * Lists the memory that the writer will need for a name, or for all the names of a tag, from a
+   * place in the array on. Returns the place after them, at most {@link #MAX_LINES} further.
+   */
+  int listLines(long hash, boolean wholeTag, long[] into, int from) {
+    int mask = wholeTag ? tagMask() : ~offsetMask;
+    int wanted = fingerprint(hash, offsetMask) & mask;
+    int at = from;
+    into[at++] = nextLineAddress(end);
+    for (int slot = home(hash, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
+      if ((word & mask) == wanted && at < from + MAX_LINES) {
+        int start = (word & offsetMask) - VERSION_BACK;
+        into[at++] = address + start;
+        into[at++] = address + Math.min(start + CACHE_LINE_BYTES, capacity - 1);
+        into[at++] = address + Math.min(start + 2 * CACHE_LINE_BYTES, capacity - 1);
       }
     }
-    return sum;
+    return at;
   }
 
   /**
@@ -451,11 +458,6 @@ final class Shard {
       retired = true;
       OffHeap.retire(capacity);
     }
-  }
-
-  private int touchEntry(int word) {
-    int offset = word & offsetMask;
-    return ALL.get(JAVA_BYTE, address + offset) + ALL.get(JAVA_BYTE, nextLineAddress(offset));
   }
 
   private int tagMask() {

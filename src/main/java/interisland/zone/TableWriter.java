@@ -25,10 +25,6 @@ final class TableWriter {
 
   private boolean apexUnread = true;
 
-  /** Keeps the compiler from dropping the reads that fetch memory. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
-
   /** The room is what a shard gets when it has filled up. */
   TableWriter(Name apex, List<Shard> shards, Room room) {
     this.next = new NameTable(apex, new ShardMap(shards, 0), 0);
@@ -75,13 +71,6 @@ final class TableWriter {
       layoutShared = true;
     }
     return frozen;
-  }
-
-  /** Reads the memory of the first of these names, so that their cache misses overlap. */
-  void fetch(long[] hashes, int count) {
-    for (int i = 0; i < 2 * count; i++) {
-      fetched += next.touch(hashes[i < count ? i : i - count], i >= count);
-    }
   }
 
   /** Writes an entry to the slot that {@link NameTable#seek} has just noted in its node. */

@@ -1,10 +1,10 @@
 package interisland.zone;
 
-import java.util.ArrayList;
-import java.util.List;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Entries as they were written to one table, in order, each after its length. Past {@link
@@ -12,7 +12,7 @@ import interisland.dns.Name;
  */
 final class WrittenEntries {
   /** The memory of this many names is fetched at once, so that their cache misses overlap. */
-  private static final int AHEAD = 32;
+  private static final int AHEAD = Prefetcher.WRITER_NAMES;
 
   /** A run is ended at this size, so that no long array has to grow. */
   private static final int RUN_BYTES = 8 << 10;
@@ -58,7 +58,7 @@ final class WrittenEntries {
   }
 
   /** Writes into a table the entries that {@link #write} put at this place in the bytes. */
-  static void redo(byte[] bytes, ByteReader in, TableWriter writer) {
+  static void redo(byte[] bytes, ByteReader in, TableWriter writer, Prefetcher prefetcher) {
     int end = in.count(in.remaining()) + in.position();
     Name apex = writer.latest().apex();
     int[] starts = new int[AHEAD];
@@ -73,7 +73,7 @@ final class WrittenEntries {
         starts[count] = in.skip(sizes[count]);
         hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], apex, name));
       }
-      writer.fetch(hashes, count);
+      prefetcher.fetchNames(writer.latest(), hashes, count);
       for (int i = 0; i < count; i++) {
         int length = Node.copyName(bytes, starts[i], apex, name);
         writer.latest().seek(name, 0, length, hashes[i], node);

@@ -85,12 +85,14 @@ final class ZoneChanges {
     if (in.u8() == 1) {
       target.setOrigins(Origins.read(in));
     }
+    Prefetcher prefetcher = new Prefetcher();
     while (in.remaining() > 0) {
       int kind = in.u8();
       if (kind == REMOVED) {
         target.remove(Name.fromWire(in.sized()));
       } else {
-        WrittenEntries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED));
+        WrittenEntries.redo(
+            encoded, in, target.describe(Description.read(in), kind == REPLACED), prefetcher);
       }
     }
   }

@@ -1,9 +1,9 @@
 package interisland.base.codec;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /** Builds a compact binary value. Fixed-width integers are big-endian, so they sort as keys. */
 public final class ByteWriter {

@@ -3,6 +3,7 @@ package interisland.zone.delta;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
+import interisland.zone.Prefetcher;
 import java.util.function.Function;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.Function;
 final class Tags {
   static final int BYTES = Name.TAG_BITS / Byte.SIZE;
 
-  private static final int BATCH = 32;
+  private static final int BATCH = Prefetcher.WRITER_NAMES;
 
   private static final class Batch {
     final int[] tags = new int[BATCH];

@@ -90,7 +90,7 @@ final class TableDraft implements Draft, Held {
 
   @Override
   public void expect(int[] tags, int count) {
-    revision.expect(tags, count);
+    revision.expect(tags, count, bench.prefetcher);
   }
 
   @Override

@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Namesakes;
 import interisland.zone.Node;
+import interisland.zone.Prefetcher;
 import interisland.zone.Records;
 import interisland.zone.Revision;
 import interisland.zone.ZoneRules;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Workbench {
   final Heads heads = new Heads();
   final ScriptWriter scripts = new ScriptWriter();
+  final Prefetcher prefetcher = new Prefetcher();
   final Namesakes namesakes = new Namesakes();
 
   private long bytesRead;
