@@ -8,6 +8,7 @@ final class Steps {
   static final List<Step> ALL =
       List.of(
           new LogStep(), //
+          new EarlyStampsStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //
           new StreamsStep(), //
@@ -18,6 +19,8 @@ final class Steps {
           new DeedsStep(), //
           new TimelineStep(), //
           new HistoryStep(), //
+          new PlacesStep(), //
+          new LocalNamesStep(), //
           new VersionsStep(), //
           new RelayStep());
 
