@@ -19,6 +19,9 @@ public final class Return {
   /** The most that waits here, unless one answer is larger. */
   private static final int WINDOW_BYTES = 24 << 20;
 
+  /** While more is on its way, less than this is not worth a reload of the machine. */
+  private static final int LEAST_RUN_BYTES = WINDOW_BYTES / 2;
+
   /** Once no more than this is missing, the log is as quick. */
   private static final int LAST_BYTES = 256 << 10;
 
@@ -92,13 +95,16 @@ public final class Return {
   /** The committed effects that lead on from a position without a gap. */
   synchronized List<Effects> take(long applied, long committed) {
     List<Effects> run = new ArrayList<>();
+    if (asked >= 0 && !ended && !atEnd && waitingBytes < LEAST_RUN_BYTES) {
+      return run;
+    }
     long at = applied;
     while (!waiting.isEmpty()
         && (waiting.element().from() < at
             || (waiting.element().from() == at
                 && waiting.element().to().position() <= committed))) {
       Effects next = waiting.remove();
-      waitingBytes -= next.length();
+      waitingBytes -= next.size();
       if (next.from() == at) {
         run.add(next);
         at = next.to().position();

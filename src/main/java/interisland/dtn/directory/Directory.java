@@ -159,7 +159,10 @@ public final class Directory implements StateModule<DirectoryCommand> {
   @Override
   public void reload() {
     FederationState federationState =
-        new FederationState(replica.island(), replica.store(), curves, replica.alarms(), () -> {});
+        loaded != null
+            ? federationState().reloaded()
+            : new FederationState(
+                replica.island(), replica.store(), curves, replica.alarms(), () -> {});
     // An island forgets its lives only in a restore, which gives it another epoch.
     Gossip gossip = new Gossip(federationState, notices, replica::epoch);
     loaded = new Rotation(federationState, gossip);

@@ -59,7 +59,7 @@ final class FederationState {
   final DeedInbox inbox;
   private final Curves curves;
   private final Runnable changed;
-  private final Map<String, PartyKey> parsed = new HashMap<>();
+  private final Map<String, PartyKey> parsed;
 
   /** By neighbour and subject, the tests that end the alarm for a refused statement. Not stored. */
   private final Map<String, Map<String, Predicate<Federation>>> lacking = new HashMap<>();
@@ -68,7 +68,22 @@ final class FederationState {
 
   /** Loads what the store has, if anything. */
   FederationState(String self, Store store, Curves curves, Alarms alarms, Runnable changed) {
+    this(self, store, curves, alarms, changed, new HashMap<>());
+  }
 
+  /** The state that the store now holds. Keys are slow to parse, so it keeps those that were. */
+  FederationState reloaded() {
+    return new FederationState(self, store, curves, alarms, changed, parsed);
+  }
+
+  private FederationState(
+      String self,
+      Store store,
+      Curves curves,
+      Alarms alarms,
+      Runnable changed,
+      Map<String, PartyKey> parsed) {
+    this.parsed = parsed;
     this.self = self;
     this.store = store;
     this.curves = curves;
