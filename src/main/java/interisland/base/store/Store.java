@@ -45,6 +45,14 @@ public interface Store extends AutoCloseable {
   }
 
   /**
+   * Like {@link #get}, for a small row that is read far more often than it is written. Only the
+   * writer may call.
+   */
+  default byte @Nullable [] recall(byte[] key) {
+    return get(key);
+  }
+
+  /**
    * Like {@link #probe}, for any other thread. It may miss a write that is being made at the time.
    */
   default byte @Nullable [] peek(byte[] key) {

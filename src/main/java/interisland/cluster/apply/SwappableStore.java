@@ -4,6 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
 import interisland.base.store.FiledValue;
 import interisland.base.store.NotedWrites;
+import interisland.base.store.RowCache;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
 import java.nio.file.Path;
@@ -22,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class SwappableStore implements Store {
   private final ReadWriteLock swap = new ReentrantReadWriteLock();
   private final NotedWrites noted = new NotedWrites();
+  private final RowCache recalled = new RowCache();
   private volatile @Nullable Store current;
   private final AtomicLong generation = new AtomicLong();
+  private long recalledGeneration;
   private Runnable requireWriter = () -> {};
 
   /** From now on, the writer's calls throw outside this loop. */
@@ -105,8 +108,19 @@ public final class SwappableStore implements Store {
   }
 
   @Override
+  public byte @Nullable [] recall(byte[] key) {
+    requireWriter.run();
+    if (recalledGeneration != generation.get()) {
+      recalledGeneration = generation.get();
+      recalled.clear();
+    }
+    return recalled.get(key, store());
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     requireWriter.run();
+    recalled.forget(key);
     store().put(key, value);
     FiledValue place = store().placeOf(key);
     if (place == null) {
@@ -119,6 +133,7 @@ public final class SwappableStore implements Store {
   @Override
   public void delete(byte[] key) {
     requireWriter.run();
+    recalled.forget(key);
     store().delete(key);
     noted.delete(key);
   }
@@ -126,6 +141,7 @@ public final class SwappableStore implements Store {
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     requireWriter.run();
+    recalled.forget(from, to);
     store().deleteRange(from, to);
     noted.deleteRange(from, to);
   }

@@ -54,6 +54,12 @@ final class ApexSerials {
     return row == null ? new ApexSerials() : decode(row);
   }
 
+  /** As {@link #read}, for each command that changes the zone. */
+  static ApexSerials recall(Store store, Name apex) {
+    byte[] row = store.recall(key(apex));
+    return row == null ? new ApexSerials() : decode(row);
+  }
+
   static ApexSerials decode(byte[] row) {
     return Cbor.decode(row, ApexSerials.class);
   }

@@ -17,7 +17,7 @@ public final class SerialLimits {
 
   /** For a zone that the island numbers, and that is at this serial. */
   public SerialLimit of(Name apex, int serial) {
-    ApexSerials record = ApexSerials.read(state.store(), apex);
+    ApexSerials record = ApexSerials.recall(state.store(), apex);
     Line line = record.line == null ? island.lineOfUnchanged(serial) : record.line;
     if (record.line == null || record.inherited != null) {
       record.line = line;
