@@ -1,5 +1,6 @@
 package interisland.cluster.apply;
 
+import interisland.cluster.log.ReturnTrial;
 import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Effects;
 import interisland.cluster.log.Mark;
@@ -45,6 +46,11 @@ final class Stretches {
 
   /** An entry was applied, in this time. */
   void applied(long nanos) {
+    if (ReturnTrial.NO_EFFECTS) {
+      // About the same bytes on disk as with effects: three or four checkpoints in a drain.
+      totalBytes += nanos * 2 / 3;
+      return;
+    }
     stretchNanos += nanos;
     if (stretchNanos >= MAX_NANOS
         || state.stretchBytes() >= MAX_BYTES
@@ -55,7 +61,7 @@ final class Stretches {
 
   void end() {
     long from = state.stretchFrom();
-    if (from == state.mark().position()) {
+    if (ReturnTrial.NO_EFFECTS || from == state.mark().position()) {
       return;
     }
     long bytes = state.stretchBytes();

@@ -1,5 +1,6 @@
 package interisland.cluster.member;
 
+import interisland.cluster.log.ReturnTrial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.folder.Manifest;
@@ -70,7 +71,7 @@ final class CheckpointSender {
     transfers.put(from, transfer);
     var _ =
         pinner
-            .apply(fetch.fresh())
+            .apply(fetch.fresh() || ReturnTrial.FETCH)
             .whenComplete(
                 (pin, failure) -> {
                   if (failure != null) {

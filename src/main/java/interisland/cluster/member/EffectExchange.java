@@ -1,5 +1,6 @@
 package interisland.cluster.member;
 
+import interisland.cluster.log.ReturnTrial;
 import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.Provenance;
 import interisland.cluster.apply.Return;
@@ -39,7 +40,7 @@ final class EffectExchange {
 
   void ask(long after, RaftDriver raft) {
     Member leader = raft.leader();
-    if (leader == null) {
+    if (leader == null || (ReturnTrial.FETCH && catchUp.isFetching())) {
       return;
     }
     // When nodes fail in turn, the leader may be on its way back too, and have no effects to give.
@@ -60,6 +61,10 @@ final class EffectExchange {
   }
 
   void give(Member asker, PeerMessage.WantEffects want) {
+    if (ReturnTrial.FETCH && want.mayFetch() && applier.applied() - want.after() > 100) {
+      peers.send(asker, new PeerMessage.Shortcut(applier.applied()));
+      return;
+    }
     EffectLog effects = applier.effects();
     peers.send(
         asker,
