@@ -14,7 +14,6 @@ from pathlib import Path
 from harness.lab import BLACKOUT_S, CONTACT, UNTHROTTLED_BITS_PER_S, WINDOW_S, Lab, listed
 from harness.load import ATTEMPTS, Figures, Load, Tally, threads_for, workload_options
 from harness.machine import NODES, Layout, Server, await_true, format_cpus, note
-from harness.threads import ThreadMeter
 from harness.workload import ON_DEMAND_ZONE, Workload
 
 WARM_UP_S = 8
@@ -155,18 +154,14 @@ class Trial:
         await_true("the drain", lambda: leader.serial() > first, PATIENCE_S)
         # The others are struck in the order of their names.
         bystander = [server for server in self.lab.servers() if server != leader][-1]
-        before, meter = written_bytes(bystander), ThreadMeter([bystander])
+        before = written_bytes(bystander)
         time.sleep(BETWEEN_S)
         returns = []
         for seconds in self.options.away:
             took = self.away(seconds)
             returns.append([seconds, took, leader.serial() < self.workload.last_serial])
-        await_true("its end", lambda: leader.serial() == self.workload.last_serial, PATIENCE_S)
-        metered = meter.figures()
         edits = self._edits_up_to(leader.serial())
         figures = {
-            "metered": metered,
-            "edits": edits,
             "away_s_return_s_still_draining": returns,
             "written_per_edit": round((written_bytes(bystander) - before) / edits),
             "drained_share": self._share(leader.serial() - first),

@@ -1,6 +1,5 @@
 package interisland.cluster.apply;
 
-import interisland.cluster.log.ReturnTrial;
 import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Effects;
 import interisland.cluster.log.Mark;
@@ -46,11 +45,6 @@ final class Stretches {
 
   /** An entry was applied, in this time. */
   void applied(long nanos) {
-    if (ReturnTrial.NO_EFFECTS) {
-      // About the same bytes on disk as with effects: three or four checkpoints in a drain.
-      totalBytes += nanos * 2 / 3;
-      return;
-    }
     stretchNanos += nanos;
     if (stretchNanos >= MAX_NANOS
         || state.stretchBytes() >= MAX_BYTES
@@ -61,7 +55,7 @@ final class Stretches {
 
   void end() {
     long from = state.stretchFrom();
-    if (ReturnTrial.NO_EFFECTS || from == state.mark().position()) {
+    if (from == state.mark().position()) {
       return;
     }
     long bytes = state.stretchBytes();

@@ -1,6 +1,5 @@
 package interisland.cluster.member;
 
-import interisland.cluster.log.ReturnTrial;
 import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.folder.Manifest;
@@ -71,7 +70,7 @@ final class CheckpointSender {
     transfers.put(from, transfer);
     var _ =
         pinner
-            .apply(fetch.fresh() || ReturnTrial.FETCH)
+            .apply(fetch.fresh())
             .whenComplete(
                 (pin, failure) -> {
                   if (failure != null) {

@@ -1,6 +1,5 @@
 package interisland.cluster.member;
 
-import interisland.cluster.log.ReturnTrial;
 import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.Provenance;
 import interisland.cluster.apply.Return;
@@ -40,7 +39,7 @@ final class EffectExchange {
 
   void ask(long after, RaftDriver raft) {
     Member leader = raft.leader();
-    if (leader == null || (ReturnTrial.FETCH && catchUp.isFetching())) {
+    if (leader == null) {
       return;
     }
     // When nodes fail in turn, the leader may be on its way back too, and have no effects to give.
@@ -61,10 +60,6 @@ final class EffectExchange {
   }
 
   void give(Member asker, PeerMessage.WantEffects want) {
-    if (ReturnTrial.FETCH && want.mayFetch() && applier.applied() - want.after() > 100) {
-      peers.send(asker, new PeerMessage.Shortcut(applier.applied()));
-      return;
-    }
     EffectLog effects = applier.effects();
     peers.send(
         asker,
