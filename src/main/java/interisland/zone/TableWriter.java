@@ -189,6 +189,7 @@ final class TableWriter {
     if (shard.isShared()) {
       shard.retire();
     }
+    parts.forEach(part -> part.madeFor = next.version());
     next.layout().replace(shard, parts);
   }
 }
