@@ -22,6 +22,9 @@ final class Stretches {
   private static final int MAX_ENTRIES = 128;
   private static final long MAX_NANOS = 25_000_000;
 
+  /** Until a run of effects ends, the last view keeps all the memory that the run replaces. */
+  private static final int MAX_RUN_BYTES = 48 << 20;
+
   private final ReplicatedState state;
   private final EffectLog log;
   private long stretchNanos;
@@ -81,18 +84,20 @@ final class Stretches {
 
   /** Right after a restore, redoes this node's own effects for as long as they pass the test. */
   void redoOwn(Predicate<Mark> isLogged) {
-    long start = state.mark().position();
+    long runBytes = 0;
     for (long before = -1; before != state.mark().position(); ) {
       before = state.mark().position();
       for (Effects effects : Effects.parse(state.cluster(), log.read(before))) {
         if (effects.from() == state.mark().position() && isLogged.test(effects.to())) {
           var _ = state.redo(effects);
           totalBytes += effects.ownWeight();
+          runBytes += effects.size();
         }
       }
-    }
-    if (state.mark().position() != start) {
-      state.redone();
+      if (runBytes >= MAX_RUN_BYTES || (runBytes > 0 && before == state.mark().position())) {
+        state.redone();
+        runBytes = 0;
+      }
     }
   }
 

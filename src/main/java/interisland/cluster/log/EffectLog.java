@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -37,6 +38,9 @@ public final class EffectLog {
   private static final int FILE_BYTES = 4 << 20;
   private static final int SYNC_BYTES = 2 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(EffectLog.class);
+
+  /** Where a frame lies in its file, and its size with its values. */
+  private record Frame(long start, int length, int size) {}
 
   private final Path folder;
   private final Environment environment;
@@ -116,39 +120,53 @@ public final class EffectLog {
 
   private void read(long name, long position, ByteWriter frames) throws IOException {
     try (FileChannel in = FileChannel.open(file(name))) {
-      ByteBuffer header = ByteBuffer.allocate(Effects.HEADER_BYTES);
+      List<Frame> found = find(in, position, READ_BYTES - frames.size());
+      int at = frames.extend(found.stream().mapToInt(Frame::size).sum());
       Path links = values(name);
-      long size = in.size();
-      for (long start = 0;
-          frames.size() < READ_BYTES && in.read(header.clear(), start) == Effects.HEADER_BYTES;
-          start += Effects.lengthIn(header)) {
-        int length = Effects.lengthIn(header);
-        int valueBytes = Effects.valueBytesIn(header);
-        if (length < Effects.HEADER_BYTES
-            || length > size - start
-            || Integer.compareUnsigned(valueBytes, NotedWrites.MAX_BYTES) > 0) {
-          return;
-        }
-        if (Effects.fromIn(header) >= position) {
-          int at = frames.extend(length + valueBytes);
-          Folders.read(in, start, ByteBuffer.wrap(frames.array(), at, length));
-          var _ = quietly(() -> copyValues(links, frames, at, length));
-        }
+      for (Frame frame : found) {
+        int start = at;
+        Folders.read(in, frame.start(), ByteBuffer.wrap(frames.array(), start, frame.length()));
+        var _ = quietly(() -> copyValues(links, frame, frames.array(), start));
+        at += frame.size();
       }
     }
   }
 
+  /** A file's frames from a position on, until they pass this size or one makes no sense. */
+  private static List<Frame> find(FileChannel in, long position, int bytes) throws IOException {
+    List<Frame> found = new ArrayList<>();
+    ByteBuffer header = ByteBuffer.allocate(Effects.HEADER_BYTES);
+    long size = in.size();
+    long room = bytes;
+    for (long start = 0;
+        room > 0 && in.read(header.clear(), start) == Effects.HEADER_BYTES;
+        start += Effects.lengthIn(header)) {
+      int length = Effects.lengthIn(header);
+      int valueBytes = Effects.valueBytesIn(header);
+      if (length < Effects.HEADER_BYTES
+          || length > size - start
+          || Integer.compareUnsigned(valueBytes, NotedWrites.MAX_BYTES) > 0) {
+        break;
+      }
+      if (Effects.fromIn(header) >= position) {
+        found.add(new Frame(start, length, length + valueBytes));
+        room -= found.getLast().size();
+      }
+    }
+    return found;
+  }
+
   /** Puts a frame's values behind it. {@link Effects#parse} checks both. */
-  private static void copyValues(Path links, ByteWriter frames, int start, int length)
+  private static void copyValues(Path links, Frame frame, byte[] bytes, int start)
       throws IOException {
-    ByteReader in = new ByteReader(frames.array());
+    ByteReader in = new ByteReader(bytes);
     in.skip(start + Effects.HEADER_BYTES);
-    int at = start + length;
+    int at = start + frame.length();
     for (FiledValue value : Effects.readPlaces(in)) {
-      if (value.length() > frames.size() - at) {
+      if (value.length() > start + frame.size() - at) {
         return;
       }
-      value.copy(links, frames.array(), at);
+      value.copy(links, bytes, at);
       at += value.length();
     }
   }
