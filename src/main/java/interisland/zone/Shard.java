@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The entries whose hashes share a prefix, in one off-heap block: a header, a linear-probing index,
  * the entries that it was packed with, and those appended since. One thread appends while any read.
  *
- * <p>Bytes of an entry that a reader may see never change. An appended one is preceded by its
- * version and the offset of the one that it replaces, so a reader walks back to the one that its
- * version may see. An index slot is an offset in its low bits and a part of the hash in the rest;
- * zero is empty. Callers keep a {@link ShardMap} that lists the shard reachable while they use it.
+ * <p>Bytes of an entry never change. An appended one is preceded by its version and the offset of
+ * the one that it replaces, so a reader walks back to the one that its version may see. An index
+ * slot is an offset in its low bits and a part of the hash in the rest; zero is empty. Callers keep
+ * a {@link ShardMap} that lists the shard reachable while they use it.
  *
  * <p>Anyone can choose names whose {@link Name#hash} is the same. An index that such names have
  * clogged is made anew by {@link SecretHash}, in memory only.
@@ -64,9 +64,6 @@ final class Shard {
 
   /** Set by whichever thread saves or loads it. */
   volatile LargeZoneFiles.@Nullable Base base;
-
-  /** The version for which the writer repacked it, if any. No earlier version lists it. */
-  long madeFor = -1;
 
   private final boolean secret;
   private final int slots;
@@ -380,9 +377,6 @@ final class Shard {
   boolean append(int found, long nameHash, Node entry, long version) {
     int size = entry.recordsTo();
     boolean fresh = found < 0;
-    if (!fresh && overwrite(word(found) & offsetMask, entry, version)) {
-      return true;
-    }
     if (size > capacity - end - MAX_APPEND_OVERHEAD
         || (fresh && usedSlots >= slots - slots / 5 - 1)) {
       return false;
@@ -410,24 +404,6 @@ final class Shard {
     long hash = secret ? SecretHash.of(entry.bytes(), 1, entry.keyLength()) : nameHash;
     VarHandle.releaseFence();
     ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
-    return true;
-  }
-
-  /** Replaces an entry of the same size in its place, if only the writer's version can see it. */
-  private boolean overwrite(int offset, Node entry, long version) {
-    int size = entry.recordsTo();
-    long at = address + offset;
-    boolean unseen =
-        madeFor == version
-            || (offset >= packedEnd && ALL.get(JAVA_LONG_UNALIGNED, at - VERSION_BACK) == version);
-    if (!unseen || size >= LONG_SIZE || storedBytes(offset) != 1 + size) {
-      return false;
-    }
-    deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - deleted(at);
-    MemorySegment.copy(entry.bytes(), 0, ALL, JAVA_BYTE, at + 1, size);
-    if (tagIndex != null) {
-      tagIndex.written(entry);
-    }
     return true;
   }
 

@@ -189,7 +189,6 @@ final class TableWriter {
     if (shard.isShared()) {
       shard.retire();
     }
-    parts.forEach(part -> part.madeFor = next.version());
     next.layout().replace(shard, parts);
   }
 }
