@@ -48,6 +48,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [failover](failover.md) | silence after a fault |
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |
+| [effects-weighed](effects-weighed.md) | effects against a plain replay and a fetch |
 | [forgetful-disks](forgetful-disks.md) | a node whose disk comes back old or empty |
 | [lone-audit](lone-audit.md) | a lone gateway checks its zones against their digests |
 | [comparing-states](comparing-states.md) | finding a member whose state differs |
@@ -82,6 +83,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [real-histories](real-histories.md) | link bytes for real and lifelike zones |
 | [feed-segment-size](feed-segment-size.md) | how large a segment is |
 | [applying-a-backlog](applying-a-backlog.md) | applying 3 million edits faster |
+| [cost-of-an-edit](cost-of-an-edit.md) | history written once, rarer checkpoints, and what an edit still costs |
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
 | [deeds](deeds.md) | letting only its holder give a suffix away |
