@@ -19,7 +19,6 @@ final class Neighbour {
   HopSender sender;
   Timing timing;
   private final Outages outages;
-  private boolean readsSpare;
   private long sentBytes;
   private long spareBytes;
   private long receivedBytes;
@@ -35,12 +34,16 @@ final class Neighbour {
   }
 
   void receive(Frame frame, byte[] tag, int bytes, long now) {
+    if (!wasHeardSince(now - Timing.SHORT_HOP_MS) && timing.isShort()) {
+      sender.probeNow(); // the link may be back
+    }
     lastTag = tag;
     receivedBytes += bytes;
     heardAt = now;
-    readsSpare |= frame instanceof Frame.Spare;
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
+      case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
+      case Frame.Once(Frame.Source source) -> receiver.session(source.session()).once(source, now);
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
       case Frame.Spare spare ->
           receiver
@@ -61,10 +64,7 @@ final class Neighbour {
   @Nullable Frame next(Window window, long now, double spareShare) {
     Frame first = outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
-    first =
-        first != null
-            ? first
-            : sender.next(window, timing, now, readsSpare && spareShare >= RELIABLE_SHARE);
+    first = first != null ? first : sender.next(window, timing, now, spareShare >= RELIABLE_SHARE);
     return first != null ? first : sender.spare(window, timing, spareShare);
   }
 
@@ -83,12 +83,22 @@ final class Neighbour {
   private static boolean mayRevive(Frame frame) {
     return frame instanceof Frame.Probe
         || frame instanceof Frame.Invitation
+        || (frame instanceof Frame.Lone(Frame.Source alone) && mayRevive(alone))
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
 
   void sent(Frame frame, int bytes) {
     sentBytes += bytes;
     spareBytes += frame instanceof Frame.Spare ? bytes : 0;
+  }
+
+  boolean wasHeardSince(long time) {
+    return heardAt >= time;
+  }
+
+  Stream<Span> largeSpans() {
+    return Stream.concat(sender.spans(), receiver.spans())
+        .filter(span -> span.size() >= Encoder.MAX_WINDOW);
   }
 
   boolean hasWork() {
