@@ -34,7 +34,7 @@ A return uses 7 to 8 s of CPU on two cores.
 | the main thread, with the start of HTTP | 0.8 to 0.9 |
 | reading from peers | 0.7 to 0.8 |
 
-We had taken history for most of what a return redoes, and meant to redo the zones first. History is two thirds of the bytes, but once it is filed it is under a sixth of the time.
+We had taken history for most of what a return redoes, and meant to redo the zones first. History is two thirds of the bytes, but once it is filed it is under a sixth of the state loop's redoing.
 The zones are half, and the store's small rows, mostly tickets, a quarter. So a view before the store has caught up was not built. With a state loop that took no time, a return would still need about 2.7 s.
 
 | change | seen |
