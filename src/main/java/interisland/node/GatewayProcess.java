@@ -28,6 +28,7 @@ import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.security.Security;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -55,6 +56,11 @@ public final class GatewayProcess {
           }
         });
     GatewayConfig own = config.gateway().orElseThrow();
+    // A member that has a host name may come back at another address.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // The last good address outlives a failure of the resolver, which may be this very island.
+    Security.setProperty("networkaddress.cache.stale.ttl", Integer.toString(Integer.MAX_VALUE));
     Alarms alarms = new Alarms();
     TlsNetwork peers = new TlsNetwork(own.peer(), own.peerTls(), alarms);
     FencePort fencePort = new FencePort(own.peer());
@@ -127,6 +133,7 @@ public final class GatewayProcess {
               next -> {
                 GatewayConfig changed = next.gateway().orElseThrow();
                 peers.use(changed.peerTls());
+                gateway.cluster().addresses().configure(changed.members());
                 gateway.useSecret(changed.islandSecret());
                 own.access().use(changed.access());
                 wire.capSpare(next.spareShare());

@@ -244,7 +244,16 @@ final class SettingsWatch {
     }
     island.upstream().secondaries().forEach(each -> all.add(Setting.secondary(each)));
     island.outside().standings().forEach(each -> all.add(Setting.resolver(each.way())));
-    voters.get().forEach(member -> all.add(Setting.member(member)));
+    // The island says who its members are, and the config says where they are.
+    List<Member> listed = config.gateway().orElseThrow().members();
+    for (Member voter : voters.get()) {
+      all.add(
+          Setting.member(
+              listed.stream()
+                  .filter(each -> each.name().equals(voter.name()))
+                  .findAny()
+                  .orElse(voter)));
+    }
     island.directory().status().keys().forEach(key -> all.add(Setting.partyKey(key)));
     return all;
   }

@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,13 @@ public final class Journal {
    * @param loop the ticket loop; it waits for the disk
    * @param run a random number for this run of the process
    */
-  public record Ports(Member self, Loop loop, Disk disk, PeerNetwork network, long run) {}
+  public record Ports(
+      Member self,
+      Loop loop,
+      Disk disk,
+      PeerNetwork network,
+      Function<Member, String> addresses,
+      long run) {}
 
   /** A batch that is not known to be in the log. */
   static final class Held {
@@ -129,7 +136,7 @@ public final class Journal {
     replica = tickets.replica;
     loop = ports.loop;
     self = ports.self;
-    outbox = new Outbox(ports.network, loop);
+    outbox = new Outbox(ports.network, ports.addresses, loop);
     folds = new Gathering(MAX_FOLD_PAUSE_MS, loop.nanos());
     issuers.put(ports.run, own);
     tickets.attach(this, built);

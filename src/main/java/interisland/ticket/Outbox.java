@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Joins what the tasks now on a loop say to one journal into one message, which costs each end a
@@ -17,10 +18,12 @@ import java.util.Map;
  */
 final class Outbox {
   private final PeerNetwork network;
+  private final Function<Member, String> addresses;
   private final Loop loop;
   private final Map<String, ByteWriter> waiting = new LinkedHashMap<>();
 
-  Outbox(PeerNetwork network, Loop loop) {
+  Outbox(PeerNetwork network, Function<Member, String> addresses, Loop loop) {
+    this.addresses = addresses;
     this.network = network;
     this.loop = loop;
   }
@@ -29,7 +32,7 @@ final class Outbox {
     if (waiting.isEmpty()) {
       loop.execute(this::flush);
     }
-    message.write(waiting.computeIfAbsent(to.address(), _ -> new ByteWriter(256)));
+    message.write(waiting.computeIfAbsent(addresses.apply(to), _ -> new ByteWriter(256)));
   }
 
   private void flush() {

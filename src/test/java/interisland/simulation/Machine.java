@@ -38,6 +38,10 @@ public final class Machine {
 
   final Site site;
   final Member member;
+
+  /** Where its next process listens, and where the config of every later process puts it. */
+  String address;
+
   MemoryDisk disk = new MemoryDisk();
 
   /** If set, its processes use this in place of {@link #disk}. */
@@ -53,7 +57,8 @@ public final class Machine {
     this.site = site;
     this.number = number;
     String name = site.name() + "-" + (number + 1);
-    member = new Member(name, name + ":1");
+    address = name + ":1";
+    member = new Member(name, address);
   }
 
   /** Starts a process on whatever the disk holds, unless one is running. */
@@ -99,7 +104,13 @@ public final class Machine {
             background,
             Clock.fixed(Instant.ofEpochMilli(World.START), ZoneOffset.UTC),
             CheapCurves.INSTANCE);
-    var identity = new Gateway.Identity(site.name(), member, site.members(), site.secret, PRIVATE);
+    var identity =
+        new Gateway.Identity(
+            site.name(),
+            configured(),
+            site.machines().stream().map(Machine::configured).toList(),
+            site.secret,
+            PRIVATE);
     running =
         new Running(
             life,
@@ -111,6 +122,10 @@ public final class Machine {
     writesLeft = 0;
     world.starting.accept(this);
     gateway().start();
+  }
+
+  Member configured() {
+    return new Member(member.name(), address);
   }
 
   /** Cuts the power: the process ends, and some of what it had not synced is lost. */
@@ -206,14 +221,14 @@ public final class Machine {
           () -> {
             byte[] reply = now.gateway.fence().receive(datagram);
             if (reply != null) {
-              site.carryFence(this, from.member.address(), reply);
+              site.carryFence(this, from.address, reply);
             }
           });
     }
   }
 
   private PeerNetwork network(Life life) {
-    PeerNetwork socket = site.lan.attach(member.address());
+    PeerNetwork socket = site.attach(this);
     return new PeerNetwork() {
       @Override
       public void listen(Consumer<byte[]> receiver) {

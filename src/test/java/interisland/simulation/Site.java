@@ -8,6 +8,7 @@ import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.member.Founding;
 import interisland.cluster.peer.MemoryNetwork;
+import interisland.cluster.peer.PeerNetwork;
 import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.federation.Federation;
@@ -33,6 +34,7 @@ public final class Site {
   final byte[] secret;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
+  private final Map<String, Machine> listening = new HashMap<>();
   private List<Member> voters;
   private long votersAt;
   private double fenceLoss;
@@ -156,6 +158,11 @@ public final class Site {
     return machines.stream().map(machine -> machine.member).toList();
   }
 
+  PeerNetwork attach(Machine machine) {
+    listening.put(machine.address, machine);
+    return lan.attach(machine.address);
+  }
+
   /** Cuts a machine off from all the others, until the network heals. */
   void isolate(Machine machine) {
     for (Member other : members()) {
@@ -174,9 +181,10 @@ public final class Site {
   /** The fence's datagrams meet the same cuts as the log's messages, but keep no order. */
   void carryFence(Machine from, String address, byte[] datagram) {
     world.record(datagram);
-    if (!lan.isCut(from.member.address(), address)
+    if (!lan.isCut(from.address, address)
+        && listening.containsKey(address)
         && (fenceLoss == 0 || world.random.nextDouble() >= fenceLoss)) {
-      Machine to = requireNonNull(byAddress.get(address));
+      Machine to = requireNonNull(listening.get(address));
       world.outside.scheduleNanos(
           world.random.nextLong(50_000, 400_000), () -> to.hearFence(from, datagram));
     }

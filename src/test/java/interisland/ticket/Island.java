@@ -126,7 +126,9 @@ public final class Island implements ZoneLists {
     Member self = new Member("only", "127.0.0.1:1");
     Journal journal =
         new Journal(
-            tickets, views::latest, new Journal.Ports(self, loop, new MemoryDisk(), alone, 1));
+            tickets,
+            views::latest,
+            new Journal.Ports(self, loop, new MemoryDisk(), alone, Member::address, 1));
     journal.start();
     return new BatchingIssuer(tickets, journal, views);
   }

@@ -141,6 +141,9 @@ public enum AlarmKind {
       "A zone has an older serial than this island has shown, so its names miss",
       "[Raise the serial at the"
           + " origin](../guide/runbooks.md#a-zone-is-held-back-for-its-serial)"),
+  PEER_ADDRESS(
+      "A member speaks from an address that this gateway's config does not give for it",
+      "If it has moved, correct `[members]`. If that is a copy of the member, stop the copy"),
   PEER_CREDENTIALS(
       "A TLS handshake with a peer was refused", "Give both gateways the same secrets file"),
   PEER_PROTOCOL("A peer's message cannot be read", Shared.VERSIONS, true),

@@ -72,6 +72,6 @@ final class DatagramPacker {
   private void send(Way way) {
     byte[] bytes = new byte[body.position()];
     body.flip().get(bytes).clear();
-    network.send(way.peer().member.address(), wire.write(kind, way.channel(), 0, 0, bytes));
+    network.send(way.peer().address(), wire.write(kind, way.channel(), 0, 0, bytes));
   }
 }

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,11 +63,16 @@ public final class Fence implements Views {
   private boolean hasAnswered;
 
   /** The randomness must differ at each start, as it is what makes an old reply worthless. */
-  public Fence(String self, Loop loop, FenceNetwork network, RandomGenerator random) {
+  public Fence(
+      String self,
+      Function<Member, String> addresses,
+      Loop loop,
+      FenceNetwork network,
+      RandomGenerator random) {
     this.loop = loop;
     this.network = network;
     this.random = random;
-    this.register = new Register(self, loop::nanos, this::wake);
+    this.register = new Register(self, addresses, loop::nanos, this::wake);
     this.receivingWire = new FenceCodec(register);
     this.wire = new FenceCodec(register);
     this.beatChannel = random.nextLong();
@@ -273,7 +279,7 @@ public final class Fence implements Views {
       byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, 0, FenceMessage.NO_BODY);
       for (FencePeer peer : register.peers()) {
         if (peer.responsive()) {
-          network.send(peer.member.address(), note);
+          network.send(peer.address(), note);
         }
       }
     }
@@ -338,7 +344,7 @@ public final class Fence implements Views {
 
   private void ping(FencePeer peer) {
     network.send(
-        peer.member.address(),
+        peer.address(),
         wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0, FenceMessage.NO_BODY));
   }
 }

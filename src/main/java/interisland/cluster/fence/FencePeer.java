@@ -4,6 +4,7 @@ import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** What this node knows of another. Safety rests on none of it. Any thread may use it. */
 final class FencePeer {
@@ -24,7 +25,10 @@ final class FencePeer {
 
   private final AtomicInteger quietBeats = new AtomicInteger();
 
-  FencePeer(Member member) {
+  private final Function<Member, String> addresses;
+
+  FencePeer(Member member, Function<Member, String> addresses) {
+    this.addresses = addresses;
     this.member = member;
     this.id = idOf(member.name());
   }
@@ -32,6 +36,10 @@ final class FencePeer {
   static long idOf(String name) {
     byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
     return Name.hash(bytes, 0, bytes.length);
+  }
+
+  String address() {
+    return addresses.apply(member);
   }
 
   boolean responsive() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class Register {
   final long selfId;
 
   private final String self;
+  private final Function<Member, String> addresses;
   private final LongSupplier clock;
   private final Runnable moved;
   private final NavigableMap<Long, View> views = new TreeMap<>();
@@ -71,8 +73,9 @@ final class Register {
   private volatile boolean caughtUp;
 
   /** The task runs, under the lock, when there is a new view or a new offer. */
-  Register(String self, LongSupplier clock, Runnable moved) {
+  Register(String self, Function<Member, String> addresses, LongSupplier clock, Runnable moved) {
     this.self = self;
+    this.addresses = addresses;
     this.selfId = FencePeer.idOf(self);
     this.clock = clock;
     this.moved = moved;
@@ -266,7 +269,7 @@ final class Register {
         return peer;
       }
     }
-    FencePeer added = new FencePeer(member);
+    FencePeer added = new FencePeer(member, addresses);
     peers = Stream.concat(Stream.of(added), peers.stream()).toList();
     return added;
   }

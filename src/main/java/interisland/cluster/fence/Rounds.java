@@ -224,7 +224,7 @@ public final class Rounds {
       if (all ? quorum.peers[index].responsive() : (chosen & bit) != 0) {
         owingSince[index] = (owing & bit) == 0 ? now : owingSince[index];
         owing |= bit;
-        network.send(quorum.peers[index].member.address(), probe);
+        network.send(quorum.peers[index].address(), probe);
       }
     }
   }

@@ -58,7 +58,13 @@ public final class DataFolder {
         new Replacement(
             disk,
             List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
+            List.of(
+                effects(),
+                SideJournal.mark(disk),
+                unchecked,
+                twins.folder(),
+                announced(),
+                Enrolment.folder(disk)));
   }
 
   /** The folder of a node that is not running. */

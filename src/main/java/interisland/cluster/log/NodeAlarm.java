@@ -33,7 +33,8 @@ public enum NodeAlarm {
       AlarmKind.ENTRY_SKIPPED,
       "the island gave up log entry %s, which changed nothing. This is a bug: keep the node's log, and report it"),
   NOT_A_MEMBER(
-      AlarmKind.NOT_A_MEMBER, "its island has no member of this name at %s; add it, or stop it"),
+      AlarmKind.NOT_A_MEMBER,
+      "its island has no member of this name at %s; add it with `interisland member add`, or with `member replace` if its name is listed, or stop it"),
   PEER_PROTOCOL(AlarmKind.PEER_PROTOCOL, "a peer's message cannot be read: %s");
 
   private final AlarmKind kind;

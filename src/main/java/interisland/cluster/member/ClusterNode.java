@@ -14,6 +14,7 @@ import interisland.cluster.apply.Witnesses;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.AddressBook;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
@@ -36,7 +37,7 @@ public final class ClusterNode implements ReplicatedLog {
   public static final int MAX_COMMAND_BYTES = Proposer.MAX_COMMAND_BYTES;
 
   private final Member self;
-  private final List<Member> seeds;
+  private final AddressBook addresses;
   private final Environment environment;
   private final CheckpointPolicy policy;
   private final SwappableStore store = new SwappableStore();
@@ -54,7 +55,7 @@ public final class ClusterNode implements ReplicatedLog {
   public ClusterNode(
       Member self, List<Member> seeds, Environment environment, CheckpointPolicy policy) {
     this.self = self;
-    this.seeds = List.copyOf(seeds);
+    addresses = new AddressBook(self, seeds);
     this.environment = environment;
     this.policy = policy;
     seed = environment.random().nextLong();
@@ -79,6 +80,10 @@ public final class ClusterNode implements ReplicatedLog {
                 return started().isHalted();
               }
             });
+  }
+
+  public AddressBook addresses() {
+    return addresses;
   }
 
   /** The replicated store. It refuses as UNAVAILABLE until the machine's first restore. */
@@ -116,7 +121,7 @@ public final class ClusterNode implements ReplicatedLog {
     Participant created =
         new Participant(
             self,
-            seeds,
+            addresses,
             environment,
             policy,
             data,

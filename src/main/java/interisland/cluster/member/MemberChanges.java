@@ -161,8 +161,8 @@ final class MemberChanges {
         || (isRunning(old) && !clash(old, joining) && voters.size() < Members.MAX_VOTERS);
   }
 
-  private static boolean clash(Member one, Member other) {
-    return one.name().equals(other.name()) || one.address().equals(other.address());
+  private boolean clash(Member one, Member other) {
+    return one.name().equals(other.name()) || peers.addressOf(one).equals(peers.addressOf(other));
   }
 
   void tick(List<Member> voters) {

@@ -14,7 +14,9 @@ import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.folder.CheckpointStore;
 import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.Enrolment;
 import interisland.cluster.folder.PinnedCheckpoint;
+import interisland.cluster.log.AddressBook;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
@@ -128,7 +130,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   Participant(
       Member self,
-      List<Member> seeds,
+      AddressBook addresses,
       Environment environment,
       CheckpointPolicy policy,
       DataFolder data,
@@ -147,7 +149,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     this.readers = readers;
     random = new SplittableRandom(seed);
     clock = new RaftClock(environment.raft());
-    peers = new Peers(self, seeds, environment);
+    peers = new Peers(self, addresses, environment);
     floors = new FloorExchange(self, peers, proposer, readers, keepThrough, random.nextLong());
     checkpoints = new CheckpointStore(data, environment);
     sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
@@ -562,6 +564,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private void run(LogStore opened, Checkpoint checkpoint) {
     log = opened;
     opened.setOwner(self.name());
+    Enrolment.record(environment.disk(), self);
     restamper = new Restamper(opened, environment, peers, random, this::failed);
     checkpoints.reset(checkpoint);
     if (retryTick > 0) {

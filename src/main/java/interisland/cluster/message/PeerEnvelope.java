@@ -23,9 +23,15 @@ import java.util.stream.Stream;
  * A message with its sender, as it crosses the network.
  *
  * @param cluster the sender's, or zero if it has none yet
+ * @param address where the sender is reached now
  */
 public record PeerEnvelope(
-    long cluster, Member sender, Incarnation incarnation, PeerMessage message) {
+    long cluster,
+    Member sender,
+    String address,
+    Member receiver,
+    Incarnation incarnation,
+    PeerMessage message) {
   /** The first byte. Versions up to 0.4 send 1. */
   public static final int VERSION = 2;
 
@@ -33,8 +39,8 @@ public record PeerEnvelope(
       List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
 
   byte[] encode() {
-    ByteWriter out =
-        incarnation.write(Members.write(new ByteWriter().u8(VERSION).u64(cluster), sender));
+    ByteWriter out = Members.write(new ByteWriter().u8(VERSION).u64(cluster), sender).text(address);
+    incarnation.write(Members.write(out, receiver));
     ByteWriter whole =
         switch (message) {
           case PeerMessage.Raft raft -> out.u8('R').sized(raft.bytes());
@@ -83,7 +89,8 @@ public record PeerEnvelope(
       throw new MalformedException(
           "a peer speaks version " + version + " of the protocol, and this node " + VERSION);
     }
-    return new PeerEnvelope(in.u64(), Members.read(in), Incarnation.read(in), message(in));
+    return new PeerEnvelope(
+        in.u64(), Members.read(in), in.text(), Members.read(in), Incarnation.read(in), message(in));
   }
 
   private static PeerMessage message(ByteReader in) {

@@ -3,6 +3,7 @@ package interisland.cluster.message;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.AlarmKind;
+import interisland.cluster.log.AddressBook;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ public final class Peers {
   }
 
   private final Member self;
-  private final List<Member> seeds;
+  private final AddressBook addresses;
   private final Environment environment;
   private final Map<Member, Peer> known = new LinkedHashMap<>();
   private Map<Member, Incarnation> recalled = Map.of();
@@ -49,15 +51,14 @@ public final class Peers {
   private boolean heard;
   private @Nullable LogStore log;
 
-  public Peers(Member self, List<Member> seeds, Environment environment) {
+  public Peers(Member self, AddressBook addresses, Environment environment) {
     this.self = self;
-    this.seeds = seeds;
+    this.addresses = addresses;
     this.environment = environment;
   }
 
-  /** The members in the config. */
-  List<Member> seeds() {
-    return seeds;
+  public String addressOf(Member member) {
+    return addresses.of(member);
   }
 
   public long cluster() {
@@ -100,10 +101,15 @@ public final class Peers {
   public void send(Member to, PeerMessage message) {
     environment
         .network()
-        .send(to.address(), new PeerEnvelope(cluster, self, incarnation, message).encode());
+        .send(
+            addresses.of(to),
+            new PeerEnvelope(cluster, self, addresses.own(), to, incarnation, message).encode());
   }
 
-  /** Whether to act on a message: not if it is from another cluster, or an older copy of a node. */
+  /**
+   * Whether to act on a message: not if it is for another node, or from another cluster, an unknown
+   * address or an older copy of a node.
+   */
   boolean admit(PeerEnvelope envelope) {
     Member sender = envelope.sender();
     if (sender.equals(self) || (known.size() >= MAX_PEERS && !known.containsKey(sender))) {
@@ -121,6 +127,20 @@ public final class Peers {
               "it was founded apart from this node, or from other files; empty the data folder of whichever node is wrong");
       return false;
     }
+    if (!addresses.heard(sender, envelope.address())) {
+      environment
+          .alarms()
+          .raise(
+              AlarmKind.PEER_ADDRESS,
+              sender.name(),
+              "it speaks from %s; if it has moved there, say so under [members] in the config of %s"
+                  .formatted(envelope.address(), self.name()));
+      return false;
+    }
+    if (!envelope.receiver().equals(self)) {
+      // It is for whoever had this address before. This node's next greeting will put that right.
+      return false;
+    }
     PeerMessage message = envelope.message();
     boolean vouched = !envelope.incarnation().equals(Incarnation.NONE);
     if (vouched && log != null && !envelope.incarnation().equals(peer.incarnation)) {
@@ -133,9 +153,14 @@ public final class Peers {
     }
     if (message instanceof Hello hello) {
       peer.hello = hello;
-      environment.alarms().clear(FOREIGN, sender.name());
+      clearAlarms(sender);
     }
     return true;
+  }
+
+  private void clearAlarms(Member peer) {
+    environment.alarms().clear(FOREIGN, peer.name());
+    environment.alarms().clear(AlarmKind.PEER_ADDRESS, peer.name());
   }
 
   /** Checks what a peer remembers of this node. Returns false if our folder is older than that. */
@@ -158,18 +183,22 @@ public final class Peers {
             entry -> {
               boolean gone = silentMs(entry.getValue()) > FORGET_MS;
               if (gone) {
-                environment.alarms().clear(FOREIGN, entry.getKey().name());
+                clearAlarms(entry.getKey());
               }
               return gone && !voters.contains(entry.getKey());
             });
     Set<Member> all = new LinkedHashSet<>(known.keySet());
     all.addAll(voters);
-    all.addAll(seeds);
+    Set<String> greeted = all.stream().map(addresses::of).collect(Collectors.toSet());
+    addresses.configured().stream()
+        .filter(
+            seed -> !greeted.contains(seed.address()) && !seed.address().equals(addresses.own()))
+        .forEach(all::add);
     all.remove(self);
     for (Member member : all) {
       Peer peer = known.get(member);
       if (peer != null && silentMs(peer) > REACHABLE_MS) {
-        environment.network().doubt(member.address());
+        environment.network().doubt(addresses.of(member));
       }
       boolean heardOf = peer != null && !peer.incarnation.equals(Incarnation.NONE);
       send(

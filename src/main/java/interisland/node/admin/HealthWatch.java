@@ -103,7 +103,7 @@ public final class HealthWatch {
               AlarmKind.GATEWAY_DOWN,
               peer.member().name(),
               "it is not heard at %s. Start it, or mend its network. If its machine is gone for good, run `interisland member replace`"
-                  .formatted(peer.member().address())));
+                  .formatted(gateway.cluster().addresses().of(peer.member()))));
     }
     int voters = status.voters().size();
     if (!down.isEmpty() && 2 * down.size() >= voters) {

@@ -5,10 +5,19 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Socket addresses as files and command lines give them. */
 public final class Addresses {
   private static final int DNS_PORT = 53;
+  private static final int MAX_NAMED_LENGTH = 255;
+  private static final String LABEL = "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?";
+
+  /** The last label begins with a letter, so that a mistyped IP address is no host name. */
+  private static final Pattern NAMED =
+      Pattern.compile(
+          "(?<host>(%s\\.){0,126}(?=[a-zA-Z])%<s):(?<port>[1-9][0-9]{0,4})".formatted(LABEL));
 
   private Addresses() {}
 
@@ -28,6 +37,19 @@ public final class Addresses {
       throw notAnAddress(text);
     }
     throw notAnAddress(text);
+  }
+
+  /** A member's address, which may have a host name. That is left unresolved. */
+  public static InetSocketAddress parseMember(String text) {
+    Matcher named = NAMED.matcher(text);
+    if (!named.matches()) {
+      return parse(text);
+    }
+    int port = Integer.parseInt(named.group("port"));
+    if (port > Character.MAX_VALUE || text.length() > MAX_NAMED_LENGTH) {
+      throw Refusal.invalid("\"" + text + "\" has too long a name or too high a port");
+    }
+    return InetSocketAddress.createUnresolved(named.group("host"), port);
   }
 
   /** The address of an ordinary DNS server, whose port is 53 unless it is given. */

@@ -54,7 +54,7 @@ public record GatewayConfig(
         top.entries(
             "members",
             entry -> {
-              if (!addresses.add(entry.address())) {
+              if (!addresses.add(entry.parsed(Addresses::parseMember))) {
                 throw entry.fault("has the same address as another member");
               }
               return new Member(Labels.ofEntry(entry), entry.text());
@@ -69,7 +69,7 @@ public record GatewayConfig(
         top.key("dns").parsed(GatewayConfig::dnsAddress),
         top.key("http").address(),
         top.optional("http_tls").map(value -> value.table(GatewayConfig::tls)),
-        top.optional("peer").map(Section.Value::address).orElse(Addresses.parse(self.address())),
+        top.optional("peer").map(Section.Value::address).orElse(peerPort(self)),
         members,
         ZoneSource.readAll(top),
         readReplicate(top).stream().map(ZonePattern::of).toList(),
@@ -80,6 +80,12 @@ public record GatewayConfig(
         top.optional("tickets_per_address").map(v -> v.count(1, Integer.MAX_VALUE)),
         secrets.secret(),
         secrets.peerTls());
+  }
+
+  /** A host name may not resolve yet, so a gateway that has one listens on every address. */
+  private static InetSocketAddress peerPort(Member self) {
+    InetSocketAddress address = Addresses.parseMember(self.address());
+    return address.isUnresolved() ? new InetSocketAddress(address.getPort()) : address;
   }
 
   private static List<Command<?>> orders(Section top, Secrets.Island secrets) {

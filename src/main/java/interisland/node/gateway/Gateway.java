@@ -6,6 +6,7 @@ import interisland.base.time.Loop;
 import interisland.cluster.fence.Fence;
 import interisland.cluster.fence.FenceNetwork;
 import interisland.cluster.folder.CheckpointPolicy;
+import interisland.cluster.folder.Enrolment;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.SideJournal;
@@ -49,7 +50,8 @@ public final class Gateway {
   /**
    * Who this node is.
    *
-   * @param seeds the members through whom a node with an empty folder finds its island
+   * @param self its name, and its address in the config
+   * @param seeds the members in the config
    * @param secret shared by the island's nodes; it keys the read fence and the IDs of tickets
    */
   public record Identity(
@@ -89,8 +91,11 @@ public final class Gateway {
     IslandClock clock = new IslandClock(machine.clock(), machine.state());
     environment = machine.withClock(clock);
     this.ports = ports;
-    cluster = new ClusterNode(identity.self(), identity.seeds(), environment, checkpoints);
-    fence = new Fence(identity.self().name(), ports.fenceLoop(), ports.fenceNetwork(), fork());
+    Member self = Enrolment.of(environment.disk(), identity.self());
+    cluster = new ClusterNode(self, identity.seeds(), environment, checkpoints);
+    fence =
+        new Fence(
+            self.name(), cluster.addresses()::of, ports.fenceLoop(), ports.fenceNetwork(), fork());
     var borrowed =
         new IslandState.Surroundings(
             environment.state(), ports.background(), environment.clock(), environment.alarms());
@@ -107,10 +112,11 @@ public final class Gateway {
     updater = new Updater(island.updates(), fence);
     var journalPorts =
         new Journal.Ports(
-            identity.self(),
+            self,
             ports.ticketLoop(),
             environment.disk(),
             ports.journalNetwork(),
+            cluster.addresses()::of,
             environment.random().nextLong());
     journal = new Journal(island.tickets(), state::view, journalPorts);
     desk = new BatchingIssuer(island.tickets(), journal, fence);

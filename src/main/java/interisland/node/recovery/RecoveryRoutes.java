@@ -103,7 +103,7 @@ public final class RecoveryRoutes implements RouteGroup {
 
   private static Member member(JsonNode fields) {
     String address = fields.path("address").stringValue("");
-    Addresses.parse(address);
+    Addresses.parseMember(address);
     return new Member(Labels.check(fields.path("name").stringValue("")), address);
   }
 

@@ -54,7 +54,11 @@ final class FenceIsland {
       this.name = name;
       fence =
           new Fence(
-              name, host, (to, bytes) -> send(name, to, bytes), new Random(random.nextLong()));
+              name,
+              Member::address,
+              host,
+              (to, bytes) -> send(name, to, bytes),
+              new Random(random.nextLong()));
       fence.useSecret("secret".getBytes(StandardCharsets.UTF_8));
       fence.answerPassed(queries -> queries.forEach(this::answer));
       nodes.put(name, this);

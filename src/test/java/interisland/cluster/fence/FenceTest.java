@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -302,7 +303,9 @@ class FenceTest {
   void onlyAnIntactProbeOfThisFoundingIsAnswered() {
     List<byte[]> sent = new ArrayList<>();
     for (String founding : List.of("tharsis 1", "tharsis 2")) {
-      Fence fence = new Fence("b", island.world, (to, bytes) -> sent.add(bytes), new Random(1));
+      Fence fence =
+          new Fence(
+              "b", Member::address, island.world, (to, bytes) -> sent.add(bytes), new Random(1));
       fence.publish(island.log.getFirst());
       fence.useSecret("secret".getBytes(StandardCharsets.UTF_8));
       fence.join(founding);

@@ -96,7 +96,9 @@ class PeerEnvelopeTest {
   @Test
   void everyMessageComesBackAsSent() {
     for (PeerMessage message : MESSAGES) {
-      PeerEnvelope envelope = new PeerEnvelope(-5, MEMBER, INCARNATION, message);
+      PeerEnvelope envelope =
+          new PeerEnvelope(
+              -5, MEMBER, "gateway.example:7053", new Member("z", "z:2"), INCARNATION, message);
       assertThat(PeerEnvelope.decode(envelope.encode()))
           .usingRecursiveComparison()
           .isEqualTo(envelope);
@@ -107,7 +109,8 @@ class PeerEnvelopeTest {
   void aChangedMessageIsReadOrRefusedAsMalformed(
       @ForAll @IntRange(max = 9) int kind, @ForAll long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    byte[] bytes = new PeerEnvelope(1, MEMBER, INCARNATION, MESSAGES.get(kind)).encode();
+    byte[] bytes =
+        new PeerEnvelope(1, MEMBER, "a:1", MEMBER, INCARNATION, MESSAGES.get(kind)).encode();
     bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
     byte[] changed = Arrays.copyOf(bytes, bytes.length - random.nextInt(2));
     Throwable failure =

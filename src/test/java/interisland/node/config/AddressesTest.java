@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class AddressesTest {
   @Test
+  void aMemberMayHaveAHostNameButNoMistypedAddress() {
+    assertThat(Addresses.parseMember("gw-1.camp.example:7053").isUnresolved()).isTrue();
+    assertThat(Addresses.parseMember("[::1]:7053")).isEqualTo(Addresses.parse("[::1]:7053"));
+    for (String text :
+        List.of("192.168.1:7053", "gw", "gw:0", "gw:70000", "g_w:1", "gw-:1", "a/b:1")) {
+      assertThatThrownBy(() -> Addresses.parseMember(text), text).hasMessageContaining(text);
+    }
+  }
+
+  @Test
   void anAddressThatLacksAByteIsRefusedAndNotGuessed() {
     for (String text : List.of("192.168.1", "192.168.1:53", "5353")) {
       assertThatThrownBy(() -> Addresses.parseServer(text), text)

@@ -1,0 +1,122 @@
+package interisland.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.MemoryDisk;
+import interisland.cluster.log.ClusterStatus.Condition;
+import interisland.cluster.log.Member;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Transaction;
+import interisland.zone.file.ZoneFiles;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Gateways that keep their folders are the same members at any address that the configs give. */
+class NewAddressesTest {
+  private static final Name EARTH = Name.of("earth.");
+
+  private World world;
+  private List<Machine> machines;
+  private int names;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aRenumberedIslandGoesOn(int nodes) {
+    start(nodes);
+    for (String network : List.of("second-", "third-")) {
+      machines.forEach(Machine::kill);
+      machines.forEach(machine -> machine.address = network + machine.member.address());
+      machines.forEach(Machine::start);
+      assertWell();
+    }
+  }
+
+  @Test
+  void gatewaysThatSwapAddressesTrustTheirFoldersThroughout() {
+    start(3);
+    machines.getLast().kill();
+    machines.getLast().start();
+    assertWell();
+    machines.forEach(Machine::kill);
+    for (int i = 0; i < 3; i++) {
+      machines.get(i).address = machines.get((i + 1) % 3).member.address();
+    }
+    machines.forEach(Machine::start);
+
+    assertThat(world.runUntil(() -> machines.stream().anyMatch(this::isRefilled), 5000)).isFalse();
+    assertWell();
+  }
+
+  @Test
+  void aGatewayIsBelievedAtANewAddressOnlyOnceItsPeersConfigsAgree() {
+    start(3);
+    Machine moved = machines.getLast();
+    moved.kill();
+    moved.address = "elsewhere:1";
+    moved.start();
+
+    assertThat(world.runUntil(moved::serves, 5000)).isFalse();
+    assertThat(machines.getFirst().alarms().active())
+        .extracting(Alarm::kind)
+        .contains("peer-address");
+
+    List<Member> edited = machines.stream().map(Machine::configured).toList();
+    machines.forEach(machine -> machine.gateway().cluster().addresses().configure(edited));
+    assertWell();
+  }
+
+  @Test
+  void anEmptyGatewayAtANewAddressTakesItsNamesPlaceByOrder() {
+    start(3);
+    machines.forEach(Machine::kill);
+    machines.forEach(machine -> machine.address = "new-" + machine.address);
+    machines.forEach(Machine::start);
+    assertWell();
+    Machine emptied = machines.getLast();
+    emptied.kill();
+    emptied.disk = new MemoryDisk();
+    emptied.start();
+
+    assertThat(world.runUntil(emptied::serves, 5000)).isFalse();
+    assertThat(emptied.alarms().active()).extracting(Alarm::kind).contains("not-a-member");
+
+    var cluster = machines.getFirst().gateway().cluster();
+    world.await(cluster.replace(emptied.member.name(), emptied.configured()));
+    assertWell();
+  }
+
+  private boolean isRefilled(Machine machine) {
+    return machine.gateway().cluster().status().condition() == Condition.RECOVERING;
+  }
+
+  /** Every gateway takes an update, shows all that were taken, and has no alarm. */
+  private void assertWell() {
+    assertThat(world.runUntil(() -> machines.stream().allMatch(Machine::serves), 5000)).isTrue();
+    for (Machine machine : machines) {
+      Rr record = new Rr(Name.of("n" + ++names + ".earth."), Type.A, 60, new byte[4]);
+      var update = List.of(new Transaction(EARTH, List.of(), List.of(record)));
+      assertThat(world.await(machine.gateway().updater().apply(update)).count()).isOne();
+    }
+    world.run(2000);
+    for (Machine machine : machines) {
+      assertThat(world.await(machine.gateway().fence().read()).zones().get(EARTH).size())
+          .isEqualTo(1 + names);
+      assertThat(machine.alarms().active()).isEmpty();
+    }
+  }
+
+  private void start(int nodes) {
+    String text = "$ORIGIN earth.\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n";
+    List<OwnZone> zones = List.of(new OwnZone(ZoneFiles.parse(text, "zone"), World.DAY));
+    var earth = new Blueprint.Island("earth", nodes, List.of(EARTH), zones, List.of(), true);
+    world = new World(new Blueprint().island(earth), 1).start();
+    machines = world.site("earth").machines();
+    assertWell();
+  }
+}
