@@ -73,6 +73,8 @@ public final class GatewayProcess {
             .findFirst()
             .orElseThrow();
     RocksDisk disk = Founder.disk(config);
+    StartReserve reserve = new StartReserve(disk);
+    reserve.releaseIfShort();
     ProgramQuestion question = new ProgramQuestion(peers, disk, self, own.members());
     Lanes lanes = new Lanes(question);
     Gateway gateway =
@@ -141,6 +143,7 @@ public final class GatewayProcess {
                 linkLoop.execute(() -> wire.use(next.neighbours()));
               });
       while (true) {
+        reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
         health.poll();

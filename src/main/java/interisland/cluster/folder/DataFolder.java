@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,6 +101,16 @@ public final class DataFolder {
 
   public boolean isEmpty() {
     return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
+  }
+
+  /** The size of the stores' write-ahead logs, which a start writes again. */
+  public long recentBytes() {
+    return Stream.concat(
+            Stream.of(log), checkpoints().stream().map(each -> each.resolve(Checkpoint.STORE)))
+        .flatMap(store -> Folders.list(store).stream())
+        .filter(file -> file.toString().endsWith(".log"))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
   }
 
   public void checkWritable() {

@@ -42,6 +42,13 @@ class FullDiskIT {
       fallocate -l $(($(df -k --output=avail data | tail -1) - 4096))K data/ballast
       """;
 
+  /** A first run lasts until the test removes a file. Then every byte of the disk is taken. */
+  private static final String RUN_AND_LEAVE_NOTHING =
+      """
+      touch running && { "$0" node "$1" & } && while [ -e running ]; do sleep 0.1; done &&
+      kill -9 $! && { wait $!; sleep 1; cat /dev/zero >data/ballast; touch filled; }
+      """;
+
   private static final String NOT_CURRENT = "cannot prove that it is current";
 
   /** For each node, in all rounds together. One HTTP lookup may take as long. */
@@ -132,6 +139,36 @@ class FullDiskIT {
       Process process = restartOnTmpfs(drill, "tharsis-1", LEAVE_FOUR_MEGABYTES);
       drill.await("tharsis-1", "before.tharsis.", "ok");
       assertThat(process.isAlive()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void gatewaysThatStartWithNothingFreeAnswer(int count) throws Exception {
+    try (Drill drill = Drill.alone("no-room-at-start-" + count, count)) {
+      List<String> nodes =
+          drill.lab().endpoints().island("earth").stream().map(Endpoints.Node::name).toList();
+      List<Process> processes = new ArrayList<>();
+      try {
+        for (String node : nodes) {
+          processes.add(restartOnTmpfs(drill, node, RUN_AND_LEAVE_NOTHING));
+          RunningLab.eventually(() -> drill.add(node, node + ".earth."));
+        }
+        for (String node : nodes) {
+          Files.delete(drill.file(node).resolve("running"));
+        }
+        for (String node : nodes) {
+          RunningLab.eventually(() -> assertThat(drill.file(node).resolve("filled")).exists());
+        }
+        for (String node : nodes) {
+          drill.await(node, nodes.getLast() + ".earth.", "ok");
+        }
+      } finally {
+        for (Process process : processes) {
+          process.descendants().forEach(ProcessHandle::destroyForcibly);
+          process.destroyForcibly();
+        }
+      }
     }
   }
 

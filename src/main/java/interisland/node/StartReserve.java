@@ -1,0 +1,64 @@
+package interisland.node;
+
+import interisland.base.store.Disk;
+import interisland.base.udp.Allocation;
+import interisland.cluster.folder.DataFolder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the room that a gateway's next start needs, in a file that it gives up if it starts on a
+ * full disk. A gateway must write before it answers: only a new log entry shows that its view is no
+ * older than one that it gave before. One thread uses it.
+ */
+final class StartReserve {
+  private static final Logger LOG = LoggerFactory.getLogger(StartReserve.class);
+
+  /** For the small files, the first entries, and what is written between two looks. */
+  private static final long MARGIN_BYTES = 8 << 20;
+
+  /** With less than this left over, a gateway has better uses for the room. */
+  private static final long SPARE_BYTES = 64 << 20;
+
+  private static final int POLLS_A_LOOK = 10;
+
+  private final Disk disk;
+  private final DataFolder data;
+  private final Path file;
+  private long polls;
+
+  StartReserve(Disk disk) {
+    this.disk = disk;
+    data = new DataFolder(disk);
+    file = disk.root().resolve("reserve");
+  }
+
+  /** Call it before the gateway opens its folder. */
+  void releaseIfShort() throws IOException {
+    if (disk.freeBytes() < file.toFile().length()) {
+      LOG.warn("the disk is full, so the gateway starts on its reserve");
+      Files.delete(file);
+    }
+  }
+
+  /** Call it about once a second. The reserve only grows. */
+  void poll() {
+    if (polls++ % POLLS_A_LOOK != 0) {
+      return;
+    }
+    try {
+      // A store's recent writes are copied, and then written again as a table.
+      long wanted = MARGIN_BYTES + 2 * data.recentBytes();
+      long lacking = wanted - file.toFile().length();
+      if (lacking > 0 && disk.freeBytes() - lacking > SPARE_BYTES) {
+        Allocation.grow(file, wanted);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("cannot reserve room for the next start", e);
+    }
+  }
+}
