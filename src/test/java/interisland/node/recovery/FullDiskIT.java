@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import interisland.base.health.Refusal;
 import interisland.tools.lab.Endpoints;
+import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
