@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
+import interisland.origin.update.Updater;
 import interisland.zone.file.ZoneFiles;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+import org.xbill.DNS.Update;
 
 /** An update is saved or refused within its stated time. */
 class UpdateWaitsTest {
@@ -51,6 +55,32 @@ class UpdateWaitsTest {
     followers.forEach(Machine::start);
     world.run(5000);
     assertThat(world.await(update(leader, 1)).count()).isOne();
+  }
+
+  @Test
+  void aLongQueueThatIsLateRefusesDatagramsAtOnceAndSavesWhatItHas() {
+    start(1);
+    followers.forEach(Machine::pause);
+    var few = IntStream.range(0, 100).mapToObj(_ -> dynamicUpdate(Updater.NO_CONNECTION)).toList();
+    world.run(110);
+    var more =
+        IntStream.range(0, 1000).mapToObj(_ -> dynamicUpdate(Updater.NO_CONNECTION)).toList();
+    var overTcp = dynamicUpdate(7);
+    assertThat(more.getFirst()).isNotDone();
+    assertThat(more.getLast()).isCompletedExceptionally();
+
+    followers.forEach(Machine::resume);
+    world.run(1000);
+    assertThat(few).allMatch(call -> call.getNow(-1) == Rcode.NOERROR);
+    assertThat(more.getFirst()).isCompletedWithValue(Rcode.NOERROR);
+    assertThat(overTcp).isCompletedWithValue(Rcode.NOERROR);
+    assertThat(world.await(dynamicUpdate(Updater.NO_CONNECTION))).isEqualTo(Rcode.NOERROR);
+  }
+
+  private CompletableFuture<Integer> dynamicUpdate(long connection) {
+    Update update = new Update(EARTH.toDnsjava());
+    update.add(new Rr(Name.of("n" + names++ + ".earth."), Type.A, 60, new byte[4]).toDnsjava());
+    return leader.gateway().updater().update(update, connection);
   }
 
   @ParameterizedTest

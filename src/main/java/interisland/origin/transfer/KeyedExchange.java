@@ -54,6 +54,7 @@ public final class KeyedExchange implements SignedRequests {
   private final Transfers transfers;
   private final Notifications notifications;
   private final Loop loop;
+  private final TimedTurns turns;
   private final Clock clock;
   private final RandomGenerator random;
   private final AtomicLong busyBytes = new AtomicLong();
@@ -80,6 +81,7 @@ public final class KeyedExchange implements SignedRequests {
     this.updater = updater;
     this.transfers = transfers;
     this.loop = loop;
+    turns = new TimedTurns(loop);
     this.clock = clock;
   }
 
@@ -123,7 +125,8 @@ public final class KeyedExchange implements SignedRequests {
       Signer signer,
       Replies replies,
       Function<KeyedRequest, CompletableFuture<?>> work) {
-    if (busyBytes.get() > MAX_BUSY_BYTES) {
+    // A connection's client is slowed by its own window, and a datagram's by nothing.
+    if (busyBytes.get() > MAX_BUSY_BYTES || (!replies.overTcp() && turns.areLate())) {
       // A datagram may be the repeat of an update that is applied, which REFUSED would deny.
       boolean inDoubt = !replies.overTcp() && opcode(bytes) == Opcode.UPDATE;
       return replies.send(bareReply(bytes, inDoubt ? Rcode.SERVFAIL : Rcode.REFUSED));
@@ -142,7 +145,7 @@ public final class KeyedExchange implements SignedRequests {
               }
               return serve(new KeyedRequest(message, signer, replies, release), work);
             },
-            loop)
+            turns)
         .thenCompose(done -> done)
         .whenComplete((_, _) -> release.run());
   }

@@ -27,6 +27,9 @@ final class RequestQueue {
   /** What each zone adds to the work of a command, in bytes of edits. */
   private static final int ZONE_BYTES = 100;
 
+  /** About as many small updates as one command takes. */
+  private static final int FEW = 512;
+
   static final int MAX_WAITING = 100_000;
   private static final int MAX_IN_FLIGHT = 2;
   private static final long HOLD_MS = 50;
@@ -36,6 +39,7 @@ final class RequestQueue {
       long weight,
       Set<Name> zones,
       long connection,
+      long sinceNanos,
       CompletableFuture<?> ready,
       CompletableFuture<Object> result) {}
 
@@ -90,10 +94,20 @@ final class RequestQueue {
         return CompletableFuture.failedFuture(
             new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
       }
-      waiting.add(new Waiting(request, weight, zones, connection, ready, result));
+      waiting.add(
+          new Waiting(request, weight, zones, connection, replica.loop().nanos(), ready, result));
     }
     proposeMore();
     return result;
+  }
+
+  /**
+   * Whether requests have waited too long, and are too many for the next command. A stall, such as
+   * an election, does not make a short queue late.
+   */
+  synchronized boolean isLate() {
+    return waiting.size() > FEW
+        && replica.loop().nanos() - waiting.element().sinceNanos() > Updater.MAX_QUEUED_NANOS;
   }
 
   private void proposeMore() {

@@ -32,6 +32,12 @@ import org.xbill.DNS.Rcode;
 public final class Updater {
   public static final long NO_CONNECTION = 0;
 
+  /**
+   * An update that comes by UDP is refused at once if those ahead of it in a queue have waited this
+   * long. Its client would otherwise send it again before the reply came, and add to the load.
+   */
+  public static final long MAX_QUEUED_NANOS = 100_000_000;
+
   /** The heap that an edit takes, parsed and sorted, on the one node that a client hands it to. */
   private static final long HEAP_BYTES_AN_EDIT = 300;
 
@@ -157,6 +163,11 @@ public final class Updater {
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
       return CompletableFuture.completedFuture(rcode);
+    }
+    if (connection == NO_CONNECTION && queue.isLate()) {
+      // It may be the repeat of an update that was applied, so its outcome is left open.
+      return CompletableFuture.failedFuture(
+          new Refusal(Refusal.Reason.UNAVAILABLE, "too many updates are waiting; send it again"));
     }
     DynamicUpdate update;
     try {

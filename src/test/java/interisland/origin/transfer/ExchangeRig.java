@@ -47,6 +47,7 @@ final class ExchangeRig {
 
   long now;
   final Scheduler scheduler = new Scheduler();
+  final Scheduler.Host loop = scheduler.newHost();
   final LocalReplica replica =
       new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
@@ -75,7 +76,7 @@ final class ExchangeRig {
           (message, connection) -> updater.update(message, connection),
           transfers,
           Notifications.NONE,
-          scheduler.newHost(),
+          loop,
           Clock.systemUTC(),
           new Random(1));
 

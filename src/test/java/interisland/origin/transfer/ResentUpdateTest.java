@@ -64,6 +64,27 @@ class ResentUpdateTest {
   }
 
   @Test
+  void aDatagramBehindALateQueueFailsAtOnceAndAConnectionWaits() throws IOException {
+    rig.loop.pause();
+    for (int i = 0; i < 100; i++) {
+      var _ = rig.exchange.handle(moveTo(i), udp());
+    }
+    rig.scheduler.runFor(90);
+    var inTime = rig.exchange.handle(moveTo(100), udp());
+    rig.scheduler.runFor(20);
+    Client late = udp();
+    assertThat(rig.exchange.handle(moveTo(101), late)).isDone();
+    assertThat(new Message(late.received.getFirst()).getRcode()).isEqualTo(Rcode.SERVFAIL);
+    assertThat(inTime).isNotDone();
+    assertThat(rig.exchange.handle(moveTo(102), new Client())).isNotDone();
+
+    rig.loop.resume();
+    rig.scheduler.runFor(1000);
+    assertThat(serial()).isEqualTo(1 + 102);
+    assertThat(send(moveTo(103), udp())).isEqualTo(Rcode.NOERROR);
+  }
+
+  @Test
   void aRepeatGetsItsFirstReplyWhileThatIsTrue() throws IOException {
     Consumer<Update> guarded =
         update -> {
