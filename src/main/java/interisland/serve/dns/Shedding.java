@@ -14,7 +14,10 @@ final class Shedding {
   private static final long WHOLE_WAIT_NANOS = 16_000_000;
 
   /** To keep the queue younger than this, a worker would do little else than drop. */
-  private static final long LEAST_AGE_NANOS = 3_000_000;
+  private static final long LEAST_AGE_NANOS = 100_000L * Integer.getInteger("la", 30);
+
+  static final int SP = Integer.getInteger("sp", 100), FB = Integer.getInteger("fb", 100000);
+  long excess, least = Long.MAX_VALUE / 2;
 
   /** A socket's worth. So a burst that the socket could hold is answered whole, however slowly. */
   static final int BURST_QUERIES = 8192;
@@ -24,27 +27,45 @@ final class Shedding {
 
   static final long RECOVERY_NANOS = 100_000_000;
 
+  private static final int SMOOTHING_QUERIES = 4096;
+
   private final UdpSocket socket;
   private long takenSinceEmpty;
   private long behindAt;
   private volatile boolean queueShort;
-  private volatile long waitNanos;
+  private long waitNanos;
+
+  /** What one query usually takes to answer. */
+  private volatile long queryNanos = 5000;
+
+  private long countedFrom;
+  private long demandNanos;
 
   Shedding(UdpSocket socket) {
     this.socket = socket;
   }
 
-  /** Hears how long each batch took from the socket to its replies. */
-  void answered(long nanos) {
-    waitNanos = Math.min(nanos, WHOLE_WAIT_NANOS);
+  /**
+   * Hears of each batch that has been answered.
+   *
+   * @param waitedNanos from the socket to its replies
+   * @param workNanos what writing and sending those took
+   */
+  synchronized void answered(int queries, long waitedNanos, long workNanos) {
+    waitNanos = Math.min(waitedNanos, WHOLE_WAIT_NANOS);
+    least = Math.min(least + 1000, waitedNanos - workNanos);
+    excess = Math.max(0, waitedNanos - workNanos - least);
+    // A batch in which the worker lost its processor counts for little.
+    long each = Math.min(workNanos / queries, 2 * queryNanos);
+    queryNanos += (each - queryNanos) * queries / SMOOTHING_QUERIES;
   }
 
   /**
    * How long after one batch a worker is to take its next. Batches that are taken together leave
    * together, and until then all that arrives grows old in the socket.
    */
-  long spacingNanos() {
-    return queueShort ? waitNanos / UdpWorker.MAX_WAITING_BATCHES : 0;
+  long spacingNanos(int lastTaken) {
+    return queueShort ? lastTaken * queryNanos * SP / 100 + excess / FB : 0;
   }
 
   /**
@@ -63,11 +84,29 @@ final class Shedding {
     if (old || takenSinceEmpty > STILL_BEHIND_QUERIES) {
       behindAt = now;
     }
-    if (queueShort ? now - behindAt > RECOVERY_NANOS : old) {
+    demandNanos += taken * queryNanos;
+    if (queueShort ? now - behindAt > RECOVERY_NANOS || hadTimeToSpare(now) : old) {
+      countedFrom = now;
+      demandNanos = 0;
       queueShort = !queueShort;
       socket.keepQueueShort(queueShort);
     }
     return old;
+  }
+
+  /**
+   * Whether one worker could easily have answered all that came lately, dropped or not. Queries are
+   * then old because of hiccups of the machine, and dropping them helps nobody.
+   */
+  private boolean hadTimeToSpare(long now) {
+    long span = now - countedFrom;
+    if (span < RECOVERY_NANOS) {
+      return false;
+    }
+    boolean spare = demandNanos < RECOVERY_NANOS * 2 / 3;
+    countedFrom = now;
+    demandNanos = 0;
+    return spare;
   }
 
   boolean isQueueShort() {

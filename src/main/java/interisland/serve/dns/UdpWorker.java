@@ -37,8 +37,12 @@ final class UdpWorker {
 
   static final int BATCH_SLOTS = 256;
 
-  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
-  static final int MAX_WAITING_BATCHES = 6;
+  /**
+   * While this many wait for the fence, queries stay in the socket, which drops the excess. It is
+   * what a worker can answer in the 20 ms before a client asks again. With fewer, slow rounds would
+   * make it drop queries while its processor idles.
+   */
+  static final int MAX_WAITING_BATCHES = 24;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
   static final int MAX_HANDED_OVER = 512;
@@ -68,6 +72,7 @@ final class UdpWorker {
 
   private DatagramBatch open = newBatch();
   private long admittedAt = System.nanoTime();
+  private int admitted;
 
   private final Shedding shedding;
   private final WorkerScaler crew;
@@ -144,7 +149,7 @@ final class UdpWorker {
   }
 
   private long nanosToGather(long now) {
-    long spacing = admittedAt + shedding.spacingNanos() - now;
+    long spacing = admittedAt + shedding.spacingNanos(admitted) - now;
     return Math.max(spacing, pace.nanosToGather(now, rounds.nanosToGather(now)));
   }
 
@@ -161,12 +166,15 @@ final class UdpWorker {
       answerer.counters().requesters.add(sampled.remote().getAddress(), open.size(), now);
       lobby.enter(new Taken(open, now), now);
       admittedAt = now;
+      admitted = open.size();
       open = spare.isEmpty() ? newBatch() : spare.pop();
     }
   }
 
   private void finish(Taken taken, @Nullable View view, boolean behind) {
     DatagramBatch batch = taken.batch();
+    int size = batch.size();
+    long began = System.nanoTime();
     try {
       int lookups = sort(batch);
       answer(batch, view, behind && answerer.fence.mayPass() ? handOver(batch, lookups) : lookups);
@@ -175,9 +183,9 @@ final class UdpWorker {
     }
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
-    shedding.answered(waited);
     port.sendReplies(place, batch);
     spare.push(batch);
+    shedding.answered(size, waited, System.nanoTime() - began);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
   }

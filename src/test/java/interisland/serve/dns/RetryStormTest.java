@@ -50,6 +50,7 @@ class RetryStormTest {
   private long now;
   private long nextLookup;
   private long admittedAt;
+  private int admitted;
   private long judged;
   private long onTime;
 
@@ -120,7 +121,7 @@ class RetryStormTest {
     long gather = lobby.isEmpty() ? 0 : lobby.getLast().taken() + Math.min(round, 5 * MS) - now;
     if (socket.isEmpty()
         || lobby.size() == UdpWorker.MAX_WAITING_BATCHES
-        || now < admittedAt + shedding.spacingNanos()
+        || now < admittedAt + shedding.spacingNanos(admitted)
         || pace.nanosToGather(now, gather) > 0) {
       return 0;
     }
@@ -134,6 +135,7 @@ class RetryStormTest {
     if (!shedding.drops(queries.size(), full, age, now)) {
       lobby.add(new Batch(queries, now));
       admittedAt = now;
+      admitted = queries.size();
     }
     return READING * queries.size();
   }
@@ -144,7 +146,7 @@ class RetryStormTest {
     }
     Batch batch = lobby.remove();
     long end = now + answering * batch.queries().size();
-    shedding.answered(end - batch.taken());
+    shedding.answered(batch.queries().size(), end - batch.taken(), end - now);
     for (Query query : batch.queries()) {
       Lookup lookup = query.lookup();
       onTime += !lookup.answered && isJudged(lookup) && end - lookup.began <= 50 * MS ? 1 : 0;
