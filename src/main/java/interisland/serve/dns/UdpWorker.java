@@ -37,7 +37,10 @@ final class UdpWorker {
 
   static final int BATCH_SLOTS = 256;
 
-  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
+  /**
+   * While this many wait for the fence, an overloaded worker leaves queries in the socket, which
+   * drops the excess. One that keeps up takes more, or slow rounds would bound its rate.
+   */
   static final int MAX_WAITING_BATCHES = 6;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
@@ -140,7 +143,7 @@ final class UdpWorker {
   }
 
   private boolean hasRoom() {
-    return lobby.size() < MAX_WAITING_BATCHES;
+    return lobby.size() < shedding.mostWaitingBatches();
   }
 
   private long nanosToGather(long now) {
@@ -167,6 +170,8 @@ final class UdpWorker {
 
   private void finish(Taken taken, @Nullable View view, boolean behind) {
     DatagramBatch batch = taken.batch();
+    int size = batch.size();
+    long began = System.nanoTime();
     try {
       int lookups = sort(batch);
       answer(batch, view, behind && answerer.fence.mayPass() ? handOver(batch, lookups) : lookups);
@@ -175,9 +180,9 @@ final class UdpWorker {
     }
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
-    shedding.answered(waited);
     port.sendReplies(place, batch);
     spare.push(batch);
+    shedding.answered(size, waited, System.nanoTime() - began);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
   }

@@ -19,9 +19,18 @@ final class WorkerPace {
   /** In mean intervals. Independent clients leave so long a lull in one gap of 400. */
   private static final int LULL = 6;
 
+  /** A round that is this quick is always waited for. */
+  private static final long LEAST_ROUND_NANOS = 1_000_000;
+
+  private static final double FADING = 0.9;
+
   private long takenAt;
   private long gapNanos;
   private boolean backlog;
+
+  // Fading sums, which give the rate.
+  private double recentNanos = MAX_GAP_NANOS;
+  private double recentQueries = 1;
 
   WorkerPace(long now) {
     takenAt = now;
@@ -33,7 +42,12 @@ final class WorkerPace {
    * @param roundNanos how long the round under way is worth waiting for
    */
   long nanosToGather(long now, long roundNanos) {
-    return backlog ? 0 : Math.max(takenAt - now + gapNanos, roundNanos);
+    // A slow round is not waited for once a batch is large enough.
+    long untilEnough =
+        takenAt
+            - now
+            + Math.max(LEAST_ROUND_NANOS, (long) (ENOUGH_QUERIES * recentNanos / recentQueries));
+    return backlog ? 0 : Math.max(takenAt - now + gapNanos, Math.min(roundNanos, untilEnough));
   }
 
   /**
@@ -50,6 +64,8 @@ final class WorkerPace {
     }
     long span = now - takenAt;
     takenAt = now;
+    recentNanos = recentNanos * FADING + span;
+    recentQueries = recentQueries * FADING + queries;
     if (remainder) {
       return;
     }
