@@ -395,11 +395,6 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
-  public boolean mayExpire(long spanMs) {
-    return timekeeper.hasCounted(spanMs);
-  }
-
-  @Override
   public ReplicatedLog log() {
     return log;
   }
