@@ -28,6 +28,9 @@ import java.util.Optional;
 
 /** Puts a gateway's groups of HTTP routes together. */
 final class Api {
+  /** For a gateway whose peers answer its lookups, and which is about to have a view. */
+  private static final int RETURN_WAITS = 200;
+
   private static final int WAITS = 75;
   private static final int WAIT_MS = 20;
 
@@ -36,7 +39,9 @@ final class Api {
   /** Starting the server takes CPU from the first DNS answer, so it waits a little for that. */
   static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health)
       throws IOException, InterruptedException {
-    for (int waits = 0; waits < WAITS && !gateway.fence().mayAnswer(); waits++) {
+    for (int waits = 0;
+        waits < (gateway.fence().mayPass() ? RETURN_WAITS : WAITS) && !gateway.fence().mayAnswer();
+        waits++) {
       Thread.sleep(WAIT_MS);
     }
     Thread.sleep(WAIT_MS);
