@@ -21,7 +21,6 @@ FLOOD_AWAY_S = 15
 BETWEEN_S = 3
 TURN_S = 10
 PATIENCE_S = 300
-OWN_VIEW = "answers from its own view"
 
 SCENARIO = """\
 [islands.earth]
@@ -85,7 +84,7 @@ class Trial:
         self.options, self.workload, self.layout, self.lab = options, workload, layout, lab
         self.any_answer_s: list[float] = []
 
-    def lookups(self) -> Load:
+    def lookups(self, **more: Path) -> Load:
         return Load(
             self.layout.load,
             **workload_options(self.workload, self.options.uniform),
@@ -94,6 +93,7 @@ class Trial:
             threads=threads_for(self.options.rate),
             attempts=ATTEMPTS,
             miss_sources=self.workload.hosts,
+            **more,
         )
 
     def misses(self, seed: int, **pace: int) -> Load:
@@ -118,12 +118,11 @@ class Trial:
 
     def first_answer(self, dead: Server) -> float:
         """From its own table. Earlier, as soon as it counts in the fence, a peer answers for it."""
-        log = self.lab.folder / dead.name / "node.log"
-        before = log.read_text().count(OWN_VIEW)
+        before = self.lab.returns(dead)
         server = self.lab.restart(dead)
         await_true(f"{server.name} to answer", server.serial, PATIENCE_S)
         self.any_answer_s.append(round(server.age_seconds(), 2))
-        await_true("its own view", lambda: log.read_text().count(OWN_VIEW) > before, PATIENCE_S)
+        await_true("its own view", lambda: self.lab.returns(dead) > before, PATIENCE_S)
         took, used = round(server.age_seconds(), 2), Counter[str]()
         for thread in server.threads().values():
             used[re.sub(r"[-#\d]+$", "", thread.name)] += round(thread.cpu_seconds * 1000)
@@ -160,7 +159,7 @@ class Trial:
         for seconds in self.options.away:
             took = self.away(seconds)
             returns.append([seconds, took, leader.serial() < self.workload.last_serial])
-        edits = self._edits_up_to(leader.serial())
+        edits = self.edits_up_to(leader.serial())
         figures = {
             "away_s_return_s_still_draining": returns,
             "written_per_edit": round((written_bytes(bystander) - before) / edits),
@@ -205,7 +204,7 @@ class Trial:
     def _share(self, serials: int) -> float:
         return round(serials / (self.workload.last_serial - self.workload.first_serial), 2)
 
-    def _edits_up_to(self, serial: int) -> int:
+    def edits_up_to(self, serial: int) -> int:
         with self.workload.edits.open() as lines:
             wanted = zip(range(serial - self.workload.first_serial), lines)
             return sum(line.count(" IN ") for _, line in wanted)

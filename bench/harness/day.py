@@ -123,7 +123,9 @@ def _receive_backlog(lab: Lab, load: Load, workload: Workload, kill: str) -> dra
 def _rejoin(lab: Lab, killed: Server | None, workload: Workload) -> float | None:
     if not killed:
         return None
+    before = lab.returns(killed)
     server = lab.restart(killed)
+    await_true(f"{server.name}'s own view", lambda: lab.returns(server) > before, 600)
     await_true(f"{server.name} to rejoin", lambda: server.serial() == workload.last_serial, 600)
     return round(server.age_seconds(), 1)
 

@@ -184,7 +184,8 @@ class Lab:
         found: list[Server] = []
 
         def look() -> list[Server]:
-            found.extend(each for each in self.servers(island) if self.status(each)["role"] == role)
+            running = (each for each in self.servers(island) if each.resident_mib())
+            found.extend(each for each in running if self.status(each)["role"] == role)
             return found
 
         await_true(f"a {role} on {island}", look, 30)
@@ -194,6 +195,10 @@ class Lab:
         await_true(f"{dead.name} to end", lambda: not dead.resident_mib(), 30)
         self._command("start", dead.name)
         return next(server for server in self.servers() if server.name == dead.name)
+
+    def returns(self, server: Server) -> int:
+        """How often it has come to answer from its own table. Before, a peer answers for it."""
+        return (self.folder / server.name / "node.log").read_text().count("from its own view")
 
     def post(self, edits: Path) -> None:
         url, token = self.url(self.with_role("leader", "earth")), self.endpoints["token"]
