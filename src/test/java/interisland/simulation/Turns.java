@@ -31,11 +31,19 @@ final class Turns {
             .filter(site -> site.voters().size() >= 3 && !trial.faults.isChangingMembers(site))
             .toList();
     if (!sites.isEmpty()) {
-      strike(trial.layout.workload.pick(sites));
+      Site site = trial.layout.workload.pick(sites);
+      strike(site, true);
+      new Convergence(trial).await(() -> {});
+      strike(site, false);
     }
   }
 
-  private void strike(Site site) {
+  /**
+   * Plays it once.
+   *
+   * @param forLong if not, the minority is back before it has noticed, and can give floors itself
+   */
+  private void strike(Site site, boolean forLong) {
     List<Machine> voters = new ArrayList<>(site.voters());
     Collections.shuffle(voters, world.random);
     List<Machine> majority = voters.subList(0, voters.size() / 2 + 1);
@@ -43,6 +51,11 @@ final class Turns {
     Machine withView = majority.getFirst();
     List<Machine> returning = majority.subList(1, majority.size());
     Hosts hosts = trial.hosts(site);
+    ZoneModel own =
+        trial.layout.model.zones.stream()
+            .filter(zone -> zone.origin.equals(site.name()))
+            .findFirst()
+            .orElseThrow();
     hosts.availability.networkFault(1);
 
     trial.referee.note(behind + " fall behind, and " + returning + " start without a view");
@@ -50,11 +63,18 @@ final class Turns {
       machine.stallState();
       site.isolate(machine);
     }
-    trial.load(2000, false);
-    restartWithoutViews(returning);
-    world.run(FLOOR_MS);
-    majority.forEach(machine -> hosts.askLocal(machine, () -> true));
-    trial.load(500, false);
+    if (forLong) {
+      trial.load(2000, false);
+      restartWithoutViews(returning);
+      world.run(FLOOR_MS);
+      majority.forEach(machine -> hosts.askLocal(machine, () -> true));
+      trial.load(500, false);
+    } else {
+      trial.histories.write(withView, own, 0, () -> {});
+      world.run(150);
+      hosts.race(own);
+      world.run(10);
+    }
 
     trial.referee.note(returning + " start again, and the fence of " + withView + " is silent");
     withView.stallFence();
@@ -62,7 +82,13 @@ final class Turns {
     world.run(10);
     site.lan.heal();
     restartWithoutViews(returning);
-    trial.load(FLOOR_MS, false);
+    if (!forLong) {
+      behind.forEach(Machine::resume);
+    }
+    for (int ms = 0; ms < FLOOR_MS; ms += 100) {
+      trial.load(100, false);
+      hosts.race(own);
+    }
 
     voters.forEach(Machine::resume);
     hosts.availability.networkFault(-1);

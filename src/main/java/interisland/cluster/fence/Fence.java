@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import interisland.base.codec.Sha256;
 import interisland.base.time.Loop;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -60,6 +60,7 @@ public final class Fence implements Views {
   private final DatagramPacker answers;
   private long announced;
   private boolean recheckSet;
+  private boolean hasCounted;
   private boolean hasAnswered;
 
   /** The randomness must differ at each start, as it is what makes an old reply worthless. */
@@ -113,9 +114,8 @@ public final class Fence implements Views {
    * The floor for a peer that has started again. Call it once a Raft read, begun after that peer
    * asked, has ended. Empty if this node's views are in doubt.
    */
-  public OptionalLong floorForPeer() {
-    View view = register.latest();
-    return register.isWithheld(view) ? OptionalLong.empty() : OptionalLong.of(view.position());
+  public Optional<Floor> floorForPeer(long epoch) {
+    return register.floorForPeer(epoch);
   }
 
   /**
@@ -124,8 +124,8 @@ public final class Fence implements Views {
    * @param founding differs between any two histories of log positions that share the secret
    * @param floor a peer's {@link #floorForPeer}, which this process asked for
    */
-  public void count(String founding, long floor, List<Member> voters) {
-    enter(founding, () -> register.count(floor, voters));
+  public void count(String founding, Floor floor) {
+    enter(founding, () -> register.take(floor));
   }
 
   /**
@@ -156,7 +156,7 @@ public final class Fence implements Views {
    * @return the reply to send to where it came from, if any
    */
   public byte @Nullable [] receive(byte[] datagram) {
-    FenceMessage message = register.counts() ? receivingWire.read(datagram) : null;
+    FenceMessage message = register.hasEntered() ? receivingWire.read(datagram) : null;
     if (message == null) {
       return null;
     }
@@ -165,6 +165,9 @@ public final class Fence implements Views {
       case PROBE -> {
         if (peer != null && !peer.responsive() && message.position() == 0) {
           loop.execute(() -> greet(peer));
+        }
+        if (!register.counts()) {
+          return null;
         }
         long floor = register.raise(message.position());
         return receivingWire.write(
@@ -180,7 +183,7 @@ public final class Fence implements Views {
         } else if (message.channel() != beatChannel) {
           loop.execute(() -> reads.receive(message));
         } else if (peer != null && beats - message.number() <= 2) {
-          register.compare(message.position());
+          register.compare(peer, message.position());
           peer.replied();
         }
       }
@@ -283,7 +286,7 @@ public final class Fence implements Views {
         }
       }
     }
-    noteFirstAnswer();
+    noteProgress();
     reads.step();
     voterReads.step();
     long offered = Objects.requireNonNull(register.offer()).view().position();
@@ -293,7 +296,11 @@ public final class Fence implements Views {
     }
   }
 
-  private void noteFirstAnswer() {
+  private void noteProgress() {
+    if (!hasCounted && register.counts()) {
+      hasCounted = true;
+      LOG.info("counts in the read fence");
+    }
     if (!hasAnswered && mayAnswer()) {
       hasAnswered = true;
       LOG.info("answers from its own view, at {}", register.built());
@@ -315,11 +322,12 @@ public final class Fence implements Views {
 
   @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
   private void beat() {
-    if (!register.counts()) {
+    if (!register.hasEntered()) {
       return;
     }
+    register.beat();
     beats++;
-    noteFirstAnswer();
+    noteProgress();
     for (FencePeer peer : register.peers()) {
       if (peer.beat()) {
         ping(peer);

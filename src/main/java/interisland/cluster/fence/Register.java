@@ -1,6 +1,9 @@
 package interisland.cluster.fence;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import java.util.ArrayDeque;
@@ -9,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -58,12 +62,15 @@ final class Register {
   private final Overdue earlierFloor = new Overdue(NEARLY_LEVEL_NANOS);
   private final Deque<Change> unsealed = new ArrayDeque<>();
   private List<List<Member>> offeredEarlier = List.of();
+  private long lastChange;
   private boolean compared;
+  private @Nullable FirstFloor first;
 
   private volatile @Nullable View latest;
   private volatile @Nullable Offer offer;
   private volatile List<FencePeer> peers = List.of();
   private volatile byte[] key = {};
+  private volatile boolean entered;
   private volatile boolean counts;
   private volatile long floor;
   private volatile long withheldThrough = -1;
@@ -98,6 +105,7 @@ final class Register {
       views.pollFirstEntry();
     }
     if (!view.voters().equals(before.voters())) {
+      lastChange = view.position();
       unsealed.add(new Change(view.position(), before.voters()));
       view.voters().stream().filter(member -> !member.name().equals(self)).forEach(this::peer);
     }
@@ -109,14 +117,57 @@ final class Register {
     key = islandKey;
   }
 
-  /** From now on the node replies to its peers' rounds, with this floor or a higher one. */
-  synchronized void count(long firstFloor, List<Member> voters) {
-    raise(firstFloor);
+  /** See {@link Fence#floorForPeer}. */
+  synchronized Optional<Floor> floorForPeer(long epoch) {
+    View newest = latest();
+    Offer current = offer;
+    // A former voter would not be asked for its floor, and a silent one gives none. The asker may
+    // be silent.
+    boolean lowerWillDo =
+        current != null
+            && current.view().position() >= lastChange
+            && unsealed.isEmpty()
+            && peers.stream().filter(peer -> !peer.responsive()).count() <= 1;
+    long least = (lowerWillDo ? requireNonNull(current).view() : newest).position();
+    return isWithheld(newest)
+        ? Optional.empty()
+        : Optional.of(new Floor(epoch, newest.position(), least, newest.voters()));
+  }
+
+  /** Begins to gather the first floor, unless the node has joined meanwhile. */
+  synchronized void take(Floor given) {
+    if (!entered) {
+      first = new FirstFloor(self, given);
+      raise(given.least());
+      enter(given.voters());
+      countIfSure();
+    }
+  }
+
+  /** Counts a beat. A node that has waited too long for the others' floors takes the high one. */
+  void beat() {
     if (!counts) {
+      synchronized (this) {
+        if (first != null && first.isOverdueAfterBeat()) {
+          raise(first.enough());
+          counts = true;
+        }
+      }
+    }
+  }
+
+  private void countIfSure() {
+    if (first != null && first.isSure(floor)) {
+      counts = true;
+    }
+  }
+
+  private void enter(List<Member> voters) {
+    if (!entered) {
       voters.stream()
           .filter(member -> !member.name().equals(self))
           .forEach(member -> peer(member).giveUp());
-      counts = true;
+      entered = true;
     }
   }
 
@@ -125,7 +176,9 @@ final class Register {
    */
   synchronized void join() {
     View view = latest();
-    count(view.position(), view.voters());
+    raise(view.position());
+    enter(view.voters());
+    counts = true;
     if (offer == null) {
       sealed = Math.max(sealed, view.position());
       views.put(view.position(), view);
@@ -154,10 +207,14 @@ final class Register {
   }
 
   /** Takes the floor that a peer gave when pinged, by which a node knows that it has caught up. */
-  void compare(long peersFloor) {
+  void compare(FencePeer peer, long peersFloor) {
     raise(peersFloor);
     if (!caughtUp) {
       synchronized (this) {
+        if (first != null) {
+          first.heard(peer.member);
+          countIfSure();
+        }
         compared = true;
         earlierFloor.add(floor, clock.getAsLong());
         reconsider();
@@ -248,7 +305,7 @@ final class Register {
       } else {
         FencePeer peer = peer(voters.get(i));
         positions[i] = peer.built;
-        if (peer.responsive() && peer.built >= due) {
+        if (peer.takesQueries() && peer.built >= due) {
           slowest = Math.min(slowest, peer.built);
         }
       }
@@ -274,7 +331,12 @@ final class Register {
     return added;
   }
 
-  /** Whether the node has a floor. */
+  /** Whether the node knows its peers and their key. */
+  boolean hasEntered() {
+    return entered;
+  }
+
+  /** Whether its floor is sure, so that it may reply to rounds. */
   boolean counts() {
     return counts;
   }
@@ -318,7 +380,7 @@ final class Register {
   /** Whether the node has a floor and no view yet, and a peer could answer its queries. */
   boolean passesAll() {
     return offer == null
-        && counts
+        && entered
         && withheldThrough != Long.MAX_VALUE
         && peers.stream().anyMatch(FencePeer::takesQueries);
   }

@@ -8,8 +8,6 @@ import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gets a node that has started its floor in the read fence from a peer, long before it has a view
@@ -19,8 +17,6 @@ import org.slf4j.LoggerFactory;
  * through the log after it was asked, so its newest view is then at least that new.
  */
 final class FloorExchange {
-  private static final Logger LOG = LoggerFactory.getLogger(FloorExchange.class);
-
   private final Member self;
   private final Peers peers;
   private final Proposer proposer;
@@ -51,7 +47,10 @@ final class FloorExchange {
 
   /** Asks every voter, as the leader may have no view either. Repeat it, as messages get lost. */
   void ask(RaftDriver raft) {
-    if (given == null && raft.leader() != null && !proposer.joined().isDone()) {
+    if (given == null
+        && raft.leader() != null
+        && raft.voters().contains(self)
+        && !proposer.joined().isDone()) {
       raft.voters().stream()
           .filter(voter -> !voter.equals(self))
           .forEach(voter -> peers.send(voter, new WantFloor(nonce)));
@@ -71,7 +70,7 @@ final class FloorExchange {
   }
 
   void received(GivenFloor answer, RaftDriver raft) {
-    if (given == null && answer.nonce() == nonce) {
+    if (given == null && answer.nonce() == nonce && answer.floor().voters().contains(self)) {
       given = answer;
       takeIfDue(raft);
     }
@@ -82,14 +81,10 @@ final class FloorExchange {
    * log with what the node acknowledged, so a folder that is old has been found out.
    */
   void takeIfDue(RaftDriver raft) {
-    if (!taken
-        && given != null
-        && raft.committed() >= given.read()
-        && raft.voters().contains(self)) {
+    if (!taken && given != null && raft.committed() >= given.read()) {
       taken = true;
-      keepThrough.accept(given.floor().position());
-      readers.takeFloor(given.floor(), raft.voters());
-      LOG.info("counts in the read fence, from a peer's view at {}", given.floor().position());
+      keepThrough.accept(given.floor().enough());
+      readers.takeFloor(given.floor());
     }
   }
 }

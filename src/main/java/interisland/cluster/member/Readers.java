@@ -1,8 +1,6 @@
 package interisland.cluster.member;
 
 import interisland.cluster.log.Floor;
-import interisland.cluster.log.Member;
-import java.util.List;
 import java.util.Optional;
 
 /** What a node's log tells and asks the read fence. Calls come on the state loop unless noted. */
@@ -31,5 +29,5 @@ public interface Readers {
   }
 
   /** On the raft loop, as the state loop is busy: a peer has given this node its first floor. */
-  default void takeFloor(Floor floor, List<Member> voters) {}
+  default void takeFloor(Floor floor) {}
 }

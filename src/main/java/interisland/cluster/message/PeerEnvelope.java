@@ -55,7 +55,7 @@ public record PeerEnvelope(
           case PeerMessage.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
           case PeerMessage.WantFloor want -> out.u8('w').u64(want.nonce());
           case PeerMessage.GivenFloor(long nonce, long read, Floor floor) ->
-              out.u8('v').u64(nonce).varint(read).u64(floor.epoch()).varint(floor.position());
+              floor.write(out.u8('v').u64(nonce).varint(read));
           case PeerMessage.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
           case PeerMessage.Offer offer ->
               out.u8('O').u64(offer.transfer()).sized(offer.manifest().encode());
@@ -117,8 +117,7 @@ public record PeerEnvelope(
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
       case 'S' -> new PeerMessage.Shortcut(in.varint());
       case 'w' -> new PeerMessage.WantFloor(in.u64());
-      case 'v' ->
-          new PeerMessage.GivenFloor(in.u64(), in.varint(), new Floor(in.u64(), in.varint()));
+      case 'v' -> new PeerMessage.GivenFloor(in.u64(), in.varint(), Floor.read(in));
       case 'F' -> new PeerMessage.Fetch(in.u64(), in.u8() != 0);
       case 'O' -> new PeerMessage.Offer(in.u64(), Manifest.decode(in.sized()));
       case 'D' -> read(in);

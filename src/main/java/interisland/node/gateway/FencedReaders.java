@@ -2,10 +2,8 @@ package interisland.node.gateway;
 
 import interisland.cluster.fence.Fence;
 import interisland.cluster.log.Floor;
-import interisland.cluster.log.Member;
 import interisland.cluster.member.Readers;
 import interisland.cluster.state.IslandState;
-import java.util.List;
 import java.util.Optional;
 
 /** Joins a gateway's log to its read fence. */
@@ -27,12 +25,12 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
 
   @Override
   public Optional<Floor> floorForPeer() {
-    return fence.floorForPeer().stream().mapToObj(at -> new Floor(state.epoch(), at)).findAny();
+    return fence.floorForPeer(state.epoch());
   }
 
   @Override
-  public void takeFloor(Floor floor, List<Member> voters) {
-    fence.count(founding(floor.epoch()), floor.position(), voters);
+  public void takeFloor(Floor floor) {
+    fence.count(founding(floor.epoch()), floor);
   }
 
   private String founding(long epoch) {

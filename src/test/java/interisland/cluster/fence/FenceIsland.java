@@ -1,6 +1,7 @@
 package interisland.cluster.fence;
 
 import interisland.base.time.Scheduler;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import interisland.zone.Zones;
@@ -75,10 +76,9 @@ final class FenceIsland {
         host.schedule(1, () -> giveFloor(asker, read));
         return;
       }
-      long floor = fence.floorForPeer().orElseThrow();
-      List<Member> voters = log.get(read).voters();
-      if (voters.contains(new Member(asker.name, asker.name))) {
-        asker.host.schedule(random.nextInt(20), () -> asker.fence.count(FOUNDING, floor, voters));
+      Floor floor = fence.floorForPeer(1).orElseThrow();
+      if (floor.voters().contains(new Member(asker.name, asker.name))) {
+        asker.host.schedule(random.nextInt(20), () -> asker.fence.count(FOUNDING, floor));
       }
     }
 

@@ -224,16 +224,45 @@ class FenceTest {
   @Test
   void aNodeWithOnlyAFloorStopsAPeerThatIsBehind() {
     island.node("a").applyMicros = 100_000_000;
-    island.cutLinks.addAll(List.of("ac", "ca"));
+    island.cutLinks.addAll(List.of("ac", "ca", "ab", "ba"));
     island.scheduler.runFor(5);
+    within(300, island.node("c").fence.readAtLeast(island.commit())).join();
     restartWithoutAView("c");
     island.node("c").host.kill();
+    island.cutLinks.clear();
+    island.scheduler.runFor(300);
 
     CompletableFuture<View> read = island.node("a").fence.read();
     island.scheduler.runFor(100);
     assertThat(read).isNotDone();
     island.node("a").fence.publish(island.log.getLast());
     assertThat(within(5, read).join().position()).isEqualTo(island.log.getLast().position());
+  }
+
+  @Test
+  void aNewFloorDoesNotLeaveBehindASlowPeerThatWasWaitedFor() {
+    island.node("a").applyMicros = 100_000_000;
+    island.node("b").host.kill();
+    island.scheduler.runFor(5);
+    restartWithoutAView("c");
+    island.node("c").host.kill();
+
+    assertThat(within(5, island.node("a").fence.read()).join().position()).isZero();
+  }
+
+  @Test
+  void aNewFloorCoversWhatItsGiverHasNotHeardOf() {
+    island.cutLinks.addAll(List.of("ac", "ca", "ab", "ba"));
+    long shown = island.commit();
+    within(300, island.node("c").fence.readAtLeast(shown)).join();
+    island.node("c").host.kill();
+    island.node("b").host.kill();
+    island.cutLinks.clear();
+    restartWithoutAView("a");
+    island.scheduler.runFor(400);
+
+    assertThat(within(5, island.node("a").fence.read()).join().position())
+        .isGreaterThanOrEqualTo(shown);
   }
 
   @Test

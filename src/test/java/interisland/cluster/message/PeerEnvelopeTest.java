@@ -70,7 +70,7 @@ class PeerEnvelopeTest {
                   Set.of("TICKET/1"), new Operation.Compare(3, List.of(new byte[] {7, 1, 2})))),
           new PeerMessage.Behind(5),
           new PeerMessage.WantFloor(-3),
-          new PeerMessage.GivenFloor(-3, 9, new Floor(1_800_000_000_000L, 8)),
+          new PeerMessage.GivenFloor(-3, 9, new Floor(1_800_000_000_000L, 8, 6, List.of(MEMBER))),
           new PeerMessage.Fetch(-1, true),
           new PeerMessage.Offer(
               4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
