@@ -116,6 +116,7 @@ public final class GatewayProcess {
             .thenApplyAsync(_ -> gateway.island().state().epoch(), gateway.island().state().loop())
             .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
+    CollectorThreads.hastenQuickCompiler();
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     HealthWatch health = new HealthWatch(gateway);

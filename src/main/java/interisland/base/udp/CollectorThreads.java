@@ -32,6 +32,14 @@ public final class CollectorThreads {
     }
   }
 
+  /**
+   * Lets the quick compiler keep up with the threads that clients wait for. On a busy core they
+   * would starve it, and go on interpreting their code at many times the cost.
+   */
+  public static void hastenQuickCompiler() throws IOException {
+    threadsNamed("C1 Compiler").forEach(ThreadPriority.WRITES::grant);
+  }
+
   private static List<Integer> threadsNamed(String prefix) throws IOException {
     List<Integer> found = new ArrayList<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
