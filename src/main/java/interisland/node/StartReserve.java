@@ -19,7 +19,7 @@ final class StartReserve {
   private static final Logger LOG = LoggerFactory.getLogger(StartReserve.class);
 
   /** For the small files, the first entries, and what is written between two looks. */
-  private static final long MARGIN_BYTES = 8 << 20;
+  private static final long MARGIN_BYTES = 3 << 20;
 
   /** With less than this left over, a gateway has better uses for the room. */
   private static final long SPARE_BYTES = 64 << 20;
