@@ -95,7 +95,7 @@ public final class GatewayProcess {
                 fencePort,
                 linkLoop,
                 wire,
-                new ThreadLoop("exchange"),
+                urgentLoop("exchange"),
                 urgentLoop("tickets"),
                 lanes.forJournals(),
                 pool("background"),

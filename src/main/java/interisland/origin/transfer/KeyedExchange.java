@@ -87,6 +87,10 @@ public final class KeyedExchange implements SignedRequests {
 
   @Override
   public CompletableFuture<?> handle(byte[] request, Replies replies) {
+    // A connection's client is slowed by its own window, and a datagram's by nothing.
+    if (!replies.overTcp() && turns.areLate() && opcode(request) == Opcode.UPDATE) {
+      return replies.send(bareReply(request, Rcode.SERVFAIL));
+    }
     return check(request, replies, replies.gatheredOn(loop), this::dispatch);
   }
 
@@ -125,8 +129,7 @@ public final class KeyedExchange implements SignedRequests {
       Signer signer,
       Replies replies,
       Function<KeyedRequest, CompletableFuture<?>> work) {
-    // A connection's client is slowed by its own window, and a datagram's by nothing.
-    if (busyBytes.get() > MAX_BUSY_BYTES || (!replies.overTcp() && turns.areLate())) {
+    if (busyBytes.get() > MAX_BUSY_BYTES) {
       // A datagram may be the repeat of an update that is applied, which REFUSED would deny.
       boolean inDoubt = !replies.overTcp() && opcode(bytes) == Opcode.UPDATE;
       return replies.send(bareReply(bytes, inDoubt ? Rcode.SERVFAIL : Rcode.REFUSED));
