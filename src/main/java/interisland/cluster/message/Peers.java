@@ -109,14 +109,19 @@ public final class Peers {
   /**
    * Whether to act on a message: not if it is for another node, or from another cluster, an unknown
    * address or an older copy of a node.
+   *
+   * @param isNew false for the last message of a connection that has closed, which is no sign of
+   *     life
    */
-  boolean admit(PeerEnvelope envelope) {
+  boolean admit(PeerEnvelope envelope, boolean isNew) {
     Member sender = envelope.sender();
     if (sender.equals(self) || (known.size() >= MAX_PEERS && !known.containsKey(sender))) {
       return false;
     }
     Peer peer = known.computeIfAbsent(sender, _ -> new Peer());
-    peer.heardNanos = environment.raft().nanos();
+    if (isNew) {
+      peer.heardNanos = environment.raft().nanos();
+    }
     if (cluster != 0 && envelope.cluster() != 0 && envelope.cluster() != cluster) {
       peer.hello = null;
       environment
@@ -127,7 +132,7 @@ public final class Peers {
               "it was founded apart from this node, or from other files; empty the data folder of whichever node is wrong");
       return false;
     }
-    if (!addresses.heard(sender, envelope.address())) {
+    if (isNew && !addresses.heard(sender, envelope.address())) {
       environment
           .alarms()
           .raise(

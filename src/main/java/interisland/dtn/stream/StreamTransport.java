@@ -28,6 +28,7 @@ import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -66,6 +67,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private final StreamTable correspondents;
   private final StreamState mail;
   private final Multicast circulars;
+  private final LinkMeter meter;
+  private final FullLinks fullLinks;
   private volatile @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
@@ -91,11 +94,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         new Custody(
             replica.store(),
             Custody.MAX_PACKETS,
-            (reference, asSent) ->
-                Outgoing.make(reference, asSent, replica.store(), lastTopology()));
+            (reference, offset, asSent) ->
+                Outgoing.make(reference, offset, asSent, replica.store(), lastTopology()));
     this.transit = new Transit(custody, this::offer, replica.alarms(), replica.clock());
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
+    this.fullLinks = new FullLinks(replica.loop());
+    this.meter = new LinkMeter(replica);
     this.circulars = new Multicast(mail, correspondents);
   }
 
@@ -151,9 +156,39 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public void pulse(String to, Channel channel, byte[] message) {
+    if (message.length > MAX_PULSE_BYTES) {
+      throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
+    }
+    mail.pulse(to, channel, message);
+  }
+
+  @Override
+  public boolean keepsBody(byte[] digest) {
+    return correspondents.bodies.has(digest);
+  }
+
+  @Override
+  public byte @Nullable [] keptBody(byte[] digest) {
+    return correspondents.bodies.get(digest);
+  }
+
+  @Override
+  public void renewEcho(String island) {
+    correspondents.change(island).owesAck = true;
+  }
+
+  @Override
   public long room(String to, Channel channel) {
+    if (fullLinks.has(to, channel)) {
+      return 0;
+    }
     Link link = linkTo(to, channel);
-    return link == null ? 0 : link.room(to, StreamState.priority(channel));
+    long room = link == null ? 0 : link.room(to, StreamState.priority(channel));
+    if (room <= 0 && link != null) {
+      fullLinks.add(to, channel, correspondents.all().size());
+    }
+    return room;
   }
 
   @Override
@@ -231,6 +266,17 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     return custody.silent();
   }
 
+  /** See {@link LinkMeter}. */
+  public Map<String, Long> bytesThisMonth() {
+    return meter.bytesInMonthOf(replica.clock().now());
+  }
+
+  /** The mission time of an island's last packet, or 0. */
+  public long heardAt(String island) {
+    PeerStreams them = correspondents.find(island);
+    return them == null ? 0 : them.heardAt;
+  }
+
   /** The directory's way to other parties. */
   public Notices notices() {
     return new Notices() {
@@ -248,6 +294,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       public boolean canReach(String party) {
         Link link = linkTo(party, Channel.CONTROL);
         return link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0;
+      }
+
+      @Override
+      public boolean isOutOfReach(String neighbour) {
+        return running != null && running.link.isOutOfReach(neighbour);
       }
 
       @Override
@@ -297,6 +348,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       case TransportCommand.Resend resend ->
           mail.resend(resend.island(), resend.channel(), resend.from(), resend.to());
       case TransportCommand.TakeOver(long next) -> takeOver(next);
+      case TransportCommand.Count count -> meter.apply(count);
       case TransportCommand.Sent sent -> record(sent);
     }
     return true;
@@ -328,8 +380,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public void lead() {
     loaded = true;
     Running now = running;
-    if (dispatcher != null) {
+    if (dispatcher != null && now != null) {
       dispatcher.lead();
+      meter.lead(now.link, now.loop);
     } else if (now != null && !takingOver) {
       takingOver = true;
       var _ =
@@ -347,6 +400,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     if (now != null && next == term) {
       dispatcher = new StreamLeader(replica, this::topology, correspondents, custody, now.link);
       now.loop.execute(() -> now.intake.leadAs(next));
+      meter.beginLead();
+      meter.lead(now.link, now.loop);
       now.link.lead(custody.snapshot());
     }
   }

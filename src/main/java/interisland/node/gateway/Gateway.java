@@ -28,6 +28,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
 import interisland.origin.update.Updater;
+import interisland.serve.dns.HeldMisses;
 import interisland.serve.dns.RequestDispatcher;
 import interisland.ticket.BatchingIssuer;
 import interisland.ticket.Journal;
@@ -82,6 +83,7 @@ public final class Gateway {
   private final Journal journal;
   private final TicketIssuer desk;
   private final TicketReader counter;
+  private final HeldMisses heldMisses;
   private final RequestDispatcher answerer;
   private final Refresher refresher;
 
@@ -133,18 +135,20 @@ public final class Gateway {
     SignedRequests exchange =
         new KeyedExchange(
             identity.access(),
+            island.upstream()::admitsWithoutKey,
             updater::update,
             transfers,
             refresher,
             ports.exchangeLoop(),
             ports.wallClock(),
             environment.random());
+    heldMisses = new HeldMisses(desk, fence, environment.clock(), ports.exchangeLoop());
     answerer =
         new RequestDispatcher(
             fence,
             ports.fenceLoop(),
             identity.access(),
-            desk,
+            heldMisses,
             exchange,
             environment.clock(),
             island.partials().usage());
@@ -247,6 +251,10 @@ public final class Gateway {
 
   public TicketReader counter() {
     return counter;
+  }
+
+  public HeldMisses heldMisses() {
+    return heldMisses;
   }
 
   public RequestDispatcher answerer() {

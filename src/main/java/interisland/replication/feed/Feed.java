@@ -244,6 +244,9 @@ final class Feed {
   /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
   long progress;
 
+  /** Stands for this object in a cache, without keeping it alive. */
+  final Object identity = new Object();
+
   private final Context context;
   private Choice wanted;
 
@@ -458,14 +461,6 @@ final class Feed {
     carriedHeads.flush();
     seals.flush();
     copies.flush();
-    subscribers.forEach(
-        (island, subscriber) -> {
-          context
-              .store()
-              .put(
-                  FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(),
-                  Cbor.encode(subscriber.state));
-          subscriber.cursors.flush();
-        });
+    subscribers.values().forEach(subscriber -> subscriber.flush(context.store(), origin));
   }
 }
