@@ -30,7 +30,12 @@ A gateway that joined with its own newest view could already do that.
 
 The simulation's ending `Turns` leaves a minority behind and starts the others again with a state loop that never moves. `checks/plant "a returning gateway"` plants these.
 
-PLANTS
+| planted | caught by |
+|---|---|
+| a floor of zero | `P2_NEVER_OLDER`, seed 15 |
+| a floor that is given with no read | `P2_NEVER_OLDER`, seed 41 |
+| counting before the other voters have replied | `P3_SAVED_STAYS_SAVED`, seed 41: a view from before an acknowledged update |
+| no floor until there is a view | `P5_LOCAL_NAMES_AT_ONCE`, seed 15 |
 
 `FenceSimulationTest` also gives half of its restarts a floor from a peer, among changes of members. 600 seeds passed.
 
@@ -61,4 +66,6 @@ These were found in single runs on a machine that was busy with other work. The 
 
 The first second is the JVM, the config's parser, TLS and linking native calls, in pieces of under 100 ms each. Nothing was gained there.
 
-RESULTS
+## Results
+
+The test has given no verdict yet, since the machine was too busy for its generator.

@@ -23,7 +23,7 @@ With 32 batches while it keeps up, a real storm hid in them for half a second, s
 
 The cost is up to 3 MB more for a worker, and more rounds when they are slow and the load is over about 40,000 a second.
 
-STORM
+The script still failed on a busy machine, with 3.6 to 29% late against 11 to 57% before.
 
 ## Updates past capacity
 
@@ -34,4 +34,4 @@ Signed updates waited for the `exchange` thread until 32 MiB were queued, and fo
 - TCP and HTTP are left to wait. Their clients are slowed by their own windows, and a refusal would break off a long upload.
 - The first version checked the key before it refused. That check runs at the priority of lookups, and `exchange` had none. On a crowded core 77 of 3,000 updates a second were on time.
 
-UPDATES
+`bench/update-load` measures it.
