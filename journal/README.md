@@ -15,6 +15,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lookup-in-java](lookup-in-java.md) | Java's share of a lookup, change by change |
 | [lookup-speed](lookup-speed.md) | the rate for each core, the fence's cost, and TCP |
 | [overload](overload.md) | staying on time near saturation |
+| [queues-by-wait](queues-by-wait.md) | the storm of retries with slow rounds, and updates past capacity |
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
@@ -53,6 +54,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |
 | [effects-weighed](effects-weighed.md) | effects against a plain replay and a fetch |
+| [floor-before-view](floor-before-view.md) | counting in the fence, and passing lookups on, before a gateway has a view |
+| [member-addresses](member-addresses.md) | members at new addresses, and host names |
 | [forgetful-disks](forgetful-disks.md) | a node whose disk comes back old or empty |
 | [lone-audit](lone-audit.md) | a lone gateway checks its zones against their digests |
 | [comparing-states](comparing-states.md) | finding a member whose state differs |
