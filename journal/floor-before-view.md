@@ -69,3 +69,8 @@ The first second is the JVM, the config's parser, TLS and linking native calls, 
 ## Results
 
 The test has given no verdict yet, since the machine was too busy for its generator.
+
+## What the second reading found
+
+The lower floor rests on each round having raised its sender's floor before a peer replies. `Rounds` sent the probe first, and raised its own floor on the next line.
+A worker that stalled between the two, while that peer replied and restarted, could show a view that neither peer's floor had reached. The simulation cannot stall a thread between two lines, so no seed shows it. The floor now rises first.

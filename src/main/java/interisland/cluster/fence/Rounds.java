@@ -198,10 +198,12 @@ public final class Rounds {
     round.exact = 0;
     round.highestFloor = 0;
     round.concluded = false;
+    // Our own floor rises first: a peer that replies and then restarts takes its floor from ours.
+    long ownFloor = register.raise(position);
     if (!quorum.metBy(Quorum.SELF)) {
       probe(quorum, round.number, position, now, askAll);
     }
-    count(round, offer, Quorum.SELF, register.raise(position), now);
+    count(round, offer, Quorum.SELF, ownFloor, now);
   }
 
   /** Asks just enough prompt peers, or everyone if there are too few. */
