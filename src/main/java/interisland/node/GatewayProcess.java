@@ -122,6 +122,7 @@ public final class GatewayProcess {
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
       CollectorThreads.hasten();
+      BacklogWarmUp.start(gateway);
       ConfigWatch watch =
           new ConfigWatch(
               config,
