@@ -18,6 +18,7 @@ final class Steps {
           new HidingStep(), //
           new DeedsStep(), //
           new TimelineStep(), //
+          new HistoryStep(), //
           new PlacesStep(), //
           new LocalNamesStep(), //
           new VersionsStep(), //
