@@ -59,17 +59,23 @@ final class DataReader {
 
   long number(int length) {
     long value = 0;
-    for (byte next : take(length)) {
-      value = value << 8 | (next & 0xff);
+    for (int next = pass(length); next < at; next++) {
+      value = value << 8 | (bytes[next] & 0xff);
     }
     return value;
   }
 
   byte[] take(int length) {
+    int from = pass(length);
+    return Arrays.copyOfRange(bytes, from, at);
+  }
+
+  /** Returns where the bytes start. */
+  private int pass(int length) {
     require(length <= end - at, "it ends too soon");
     canonical.raw(bytes, at, length);
     at += length;
-    return Arrays.copyOfRange(bytes, at - length, at);
+    return at - length;
   }
 
   byte[] rest() {

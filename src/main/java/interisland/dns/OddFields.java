@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -22,7 +23,7 @@ final class OddFields {
   private static final Pattern PREFIX = Pattern.compile("(!?)([12]):([^/]+)/(\\d+)");
 
   /** RFC 4034, 4.1.2. */
-  static final Field TYPES = new Field(OddFields::parseTypes, OddFields::showTypes);
+  static final Field TYPES = new Field(OddFields::parseTypes, OddFields::showTypes, in -> readTypes(in, _ -> {}));
 
   static final Field NXT_TYPES = bitmap(Field::type, Rdata::typeName, 1, 127);
   private static final int LOGIN_PORT = 513;
@@ -200,14 +201,21 @@ final class OddFields {
 
   private static String showTypes(DataReader in) {
     StringJoiner text = new StringJoiner(" ");
+    readTypes(in, type -> text.add(Rdata.typeName(type)));
+    return text.toString();
+  }
+
+  private static void readTypes(DataReader in, IntConsumer types) {
     for (int last = -1; in.more(); ) {
       int window = in.u8();
       int length = in.u8();
       require(window > last && length > 0 && length <= WINDOW_BYTES, "its bitmap is malformed");
-      bits(in.take(length)).stream().forEach(bit -> text.add(Rdata.typeName(window << 8 | bit)));
+      BitSet bits = bits(in.take(length));
+      for (int bit = bits.nextSetBit(0); bit >= 0; bit = bits.nextSetBit(bit + 1)) {
+        types.accept(window << 8 | bit);
+      }
       last = window;
     }
-    return text.toString();
   }
 
   private static void parsePrefix(Words in, ByteWriter out) {

@@ -158,11 +158,7 @@ public final class Rdata {
   /** The data as dig shows it, or as {@code \# length digits} if it is unknown or not sound. */
   public static String text(int type, byte[] data) {
     Field format = FORMATS.get(type);
-    try {
-      return format == null ? digits(data) : showCanonical(type, format, data);
-    } catch (MalformedException unsound) {
-      return digits(data);
-    }
+    return format == null || fault(type, data) != null ? digits(data) : format.show().apply(new DataReader(data));
   }
 
   /** Why a name server would refuse the data, or null if it is sound. */
@@ -173,7 +169,7 @@ public final class Rdata {
     Field format = FORMATS.get(type);
     try {
       if (format != null) {
-        var _ = showCanonical(type, format, data);
+        require(Arrays.equals(checked(type, format, new DataReader(data)), data), "its names are not in lower case");
       }
       return null;
     } catch (MalformedException unsound) {
@@ -198,8 +194,7 @@ public final class Rdata {
       return raw;
     }
     try {
-      var _ = show(type, format, in);
-      return in.canonical();
+      return checked(type, format, in);
     } catch (MalformedException unsound) {
       return raw;
     }
@@ -209,18 +204,13 @@ public final class Rdata {
     return ("\\# " + data.length + " " + Field.DIGITS.formatHex(data)).strip();
   }
 
-  private static String showCanonical(int type, Field format, byte[] data) {
-    DataReader in = new DataReader(data);
-    String text = show(type, format, in);
-    require(Arrays.equals(in.canonical(), data), "its names are not in lower case");
-    return text;
-  }
-
-  private static String show(int type, Field format, DataReader in) {
-    String text = format.show().apply(in);
+  /** Gives the data in canonical form, or throws what is wrong with it. */
+  private static byte[] checked(int type, Field format, DataReader in) {
+    format.check().accept(in);
     require(!in.more(), "bytes follow its last field");
-    checkAcrossFields(type, in.canonical());
-    return text;
+    byte[] canonical = in.canonical();
+    checkAcrossFields(type, canonical);
+    return canonical;
   }
 
   private static void checkAcrossFields(int type, byte[] data) {

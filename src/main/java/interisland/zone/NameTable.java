@@ -1,11 +1,14 @@
 package interisland.zone;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -96,6 +99,13 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
   }
 
+  /** Neighbouring shards come far apart, so that a table that is built from them grows evenly. */
+  Iterable<List<Rr>> recordsByShard() {
+    List<Shard> shards = new ArrayList<>(layout.shards());
+    Collections.shuffle(shards, new SplittableRandom(0));
+    return () -> shards.stream().map(this::records).filter(list -> !list.isEmpty()).iterator();
+  }
+
   /** The memory that it takes. */
   long bytes() {
     return layout.shards().stream().mapToLong(Shard::capacity).sum();
@@ -162,6 +172,16 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     }
     names.sort(NameTrie.HASH_ORDER);
     return names.stream();
+  }
+
+  private List<Rr> records(Shard shard) {
+    List<Rr> records = new ArrayList<>();
+    try {
+      shard.forEach(version, node -> records.addAll(node.records(node.name(apex))));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+    return records;
   }
 
   private static long lowestHash(int tag) {

@@ -182,6 +182,11 @@ final class TableZone implements Zone {
     return table.names(node -> !whole() || node.hasRecords());
   }
 
+  @Override
+  public Iterable<List<Rr>> recordsInAnyOrder() {
+    return table.recordsByShard();
+  }
+
   private static Kind held(int length, Node node) {
     if (node.has(Node.CUT | Node.REDIRECTS)) {
       node.setOwnerOffset(length - node.foreignOwnerLength());

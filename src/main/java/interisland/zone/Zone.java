@@ -59,6 +59,13 @@ public interface Zone {
   /** Every name that owns records other than the SOA, or that has a verdict, in hash order. */
   Iterable<Name> names();
 
+  /**
+   * Every record of a whole zone but the SOA, in lists of about 200 KB. It is much quicker than
+   * {@link #names} and {@link #at}. A name's records stay together, in an order of names that may
+   * differ from node to node.
+   */
+  Iterable<List<Rr>> recordsInAnyOrder();
+
   /** How many names {@link #names} gives. */
   long size();
 }

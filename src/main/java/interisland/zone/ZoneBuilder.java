@@ -68,6 +68,26 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
 
   @Override
   public Zone finish() {
+    complete();
+    TableZone zone = version(contents.writer().freeze());
+    zone.offer(contents);
+    return zone;
+  }
+
+  /**
+   * As {@link #finish}, for a zone that is only to be encoded or compared. It has no {@link
+   * Zone#signing}, whose index takes a third of a signed zone's building.
+   */
+  public Zone finishForReading() {
+    complete();
+    return version(contents.writer().latest());
+  }
+
+  private TableZone version(NameTable table) {
+    return new TableZone(table, contents.summary(), NO_INFO, NO_HEAD, soa);
+  }
+
+  private void complete() {
     if (finished) {
       throw new IllegalStateException("the zone " + apex + " is finished");
     }
@@ -90,10 +110,6 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
       throw fault;
     }
     contents.writer().tighten();
-    TableZone zone =
-        new TableZone(contents.writer().freeze(), contents.summary(), NO_INFO, NO_HEAD, soa);
-    zone.offer(contents);
-    return zone;
   }
 
   /** The name whose records {@link #finish} refused. */

@@ -92,6 +92,8 @@ class RdataTest {
             "b. follows its last field",
             "LOC 1 N 1 E 2.001m",
             "at most 2 decimal places",
+            "RRSIG A 13 1 60 20270229000000 20260101000000 1 x. AAAA",
+            "not a leap year",
             "NS " + "a".repeat(64),
             "63 bytes for a label")
         .forEach(

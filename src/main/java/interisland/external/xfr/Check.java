@@ -260,13 +260,13 @@ final class Check {
                     : proposeInTurn(List.of(new UpstreamCommand.Install(source, first, beganAt))));
   }
 
-  /** Each part is made only when the one before is in the log, so few are on the heap. */
+  /** Each part is made while the one before goes into the log, so few are on the heap. */
   private CompletableFuture<Boolean> upload(int index, byte[] part, Iterator<byte[]> rest) {
     boolean last = !rest.hasNext();
     CompletableFuture<?> kept =
         proposeInTurn(List.of(new UpstreamCommand.CopyPart(source, beganAt, index, part, last)));
     if (!last) {
-      return kept.thenCompose(_ -> inBackground(rest::next))
+      return kept.thenCombine(inBackground(rest::next), (_, next) -> next)
           .thenCompose(next -> upload(index + 1, next, rest));
     }
     return kept.thenComposeAsync(_ -> upstream.zones.copies.built(apex), replica.loop())

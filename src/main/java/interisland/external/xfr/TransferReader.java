@@ -142,7 +142,7 @@ final class TransferReader {
       requireWithin(bytes, MAX_WHOLE_BYTES);
       builder.add(record);
     } else if (record.sameData(soa)) {
-      result = new Whole(builder.finish());
+      result = new Whole(builder.finishForReading());
     } else {
       throw unsound(
           "the transfer opened at serial %s and closed at %s"

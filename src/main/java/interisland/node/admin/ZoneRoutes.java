@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -194,16 +195,16 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = zone.apex();
     long upload = random.nextLong();
     Iterator<byte[]> parts = CopyCodec.encode(zone);
-    for (int index = 0; ; index++) {
-      byte[] part = parts.next();
-      boolean last = !parts.hasNext();
-      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial));
-      if (last) {
-        awaitBuilding(apex);
-        return orders.give(
-            new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
-      }
+    byte[] part = parts.next();
+    int index = 0;
+    for (; parts.hasNext(); index++) {
+      var next = CompletableFuture.supplyAsync(parts::next, island.state().background());
+      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, false, keepSerial));
+      part = next.join();
     }
+    orders.give(new OwnZoneCommand.Part(apex, upload, index, part, true, keepSerial));
+    awaitBuilding(apex);
+    return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */

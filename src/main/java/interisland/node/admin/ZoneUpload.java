@@ -18,6 +18,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 
 /**
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
@@ -36,8 +37,8 @@ public final class ZoneUpload {
     DataOutputStream out = new DataOutputStream(body);
     ByteWriter part = new ByteWriter();
     requireNonNull(zone.soa()).write(part);
-    for (Name name : zone.names()) {
-      for (Rr record : zone.at(name)) {
+    for (List<Rr> records : zone.recordsInAnyOrder()) {
+      for (Rr record : records) {
         if (part.size() > MAX_PART_BYTES / 2) {
           flush(part, out);
         }
@@ -88,6 +89,6 @@ public final class ZoneUpload {
     } catch (MalformedException | EOFException e) {
       throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole zone: " + e);
     }
-    return builder.finish();
+    return builder.finishForReading();
   }
 }

@@ -155,18 +155,8 @@ public final class Transfers {
   }
 
   private static Transfer.Source everything(Zone zone) {
-    Iterator<Name> names = zone.names().iterator();
-    return () -> {
-      List<Rr> records = new ArrayList<>();
-      for (int bytes = 0; bytes < PIECE_BYTES && names.hasNext(); ) {
-        for (Rr record : zone.at(names.next())) {
-          records.add(record);
-          bytes += record.owner().length() + record.data().length;
-        }
-      }
-      return CompletableFuture.completedFuture(
-          records.isEmpty() ? Optional.empty() : Optional.of(records.iterator()));
-    };
+    Iterator<List<Rr>> pieces = zone.recordsInAnyOrder().iterator();
+    return () -> CompletableFuture.completedFuture(pieces.hasNext() ? Optional.of(pieces.next().iterator()) : Optional.empty());
   }
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */

@@ -61,7 +61,7 @@ final class ZoneCommands {
       var _ = target.authorized();
       large = Files.size(file) > LARGE_FILE_BYTES;
       step("[1/3] reading " + file);
-      return ZoneFiles.readText(file, origin, text -> output.note("warning: " + text));
+      return ZoneFiles.readToSend(file, origin, text -> output.note("warning: " + text));
     }
 
     JsonNode sendZone(Zone zone, String call, @Nullable Object... query) throws IOException {

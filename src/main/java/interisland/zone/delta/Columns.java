@@ -17,6 +17,7 @@ final class Columns {
   private static final int LARGE_LEVEL = 9;
   private static final int LARGE_BYTES = 1 << 20;
   private static final int WORTH_COMPRESSING = 24;
+  private static final int WORTH_PROBING = 64 << 10;
 
   private final ByteWriter[] streams = new ByteWriter[Column.COUNT];
 
@@ -56,10 +57,7 @@ final class Columns {
     ByteWriter out = new ByteWriter().u8(FORMAT);
     for (ByteWriter stream : streams) {
       byte[] plain = stream.toBytes();
-      byte[] packed =
-          plain.length < WORTH_COMPRESSING
-              ? plain
-              : Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
+      byte[] packed = plain.length < WORTH_COMPRESSING ? plain : compress(plain, stream.equals(get(Column.DATA)));
       if (packed.length < plain.length) {
         out.varint(plain.length * 2L + 1).sized(packed);
       } else {
@@ -67,6 +65,17 @@ final class Columns {
       }
     }
     return out.toBytes();
+  }
+
+  /** Where record data is mostly keys and signatures, a long search gains under 1%. */
+  private static byte[] compress(byte[] plain, boolean recordData) {
+    if (recordData && plain.length >= WORTH_PROBING) {
+      byte[] quick = Compression.compress(plain, 1);
+      if (quick.length > plain.length / 2) {
+        return quick;
+      }
+    }
+    return Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
   }
 
   byte[][] fields() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,12 +46,17 @@ public final class ZoneFiles {
 
   /** As above, and tells the caller, not the log, what is left out. */
   public static Zone read(Path file, @Nullable Name origin, Consumer<String> warnings) {
-    return readText(file, origin, warnings).zone();
+    return readText(file, origin, warnings, ZoneBuilder::finish).zone();
   }
 
-  public static ZoneText readText(Path file, @Nullable Name origin, Consumer<String> warnings) {
+  /** For a zone that is only to be sent on. See {@link ZoneBuilder#finishForReading}. */
+  public static ZoneText readToSend(Path file, @Nullable Name origin, Consumer<String> warnings) {
+    return readText(file, origin, warnings, ZoneBuilder::finishForReading);
+  }
+
+  private static ZoneText readText(Path file, @Nullable Name origin, Consumer<String> warnings, Function<ZoneBuilder, Zone> finish) {
     ZoneText text =
-        build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings);
+        build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings, finish);
     Zone zone = text.zone();
     if (origin != null && !zone.apex().equals(origin)) {
       throw new Refusal(
@@ -72,7 +78,7 @@ public final class ZoneFiles {
   }
 
   public static ZoneText parseText(byte[] text, String label) {
-    return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn);
+    return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn, ZoneBuilder::finish);
   }
 
   /** The zone that a file holds. It is read only as far as its SOA record. */
@@ -132,7 +138,7 @@ public final class ZoneFiles {
     List<ZoneText> texts = new ArrayList<>();
     for (Path path : filesOrFolders) {
       for (Path file : list(path)) {
-        ZoneText text = readText(file, null, warnings);
+        ZoneText text = readText(file, null, warnings, ZoneBuilder::finish);
         Zone zone = text.zone();
         Path earlier = sources.put(zone.apex(), file);
         if (earlier != null) {
@@ -152,7 +158,7 @@ public final class ZoneFiles {
   }
 
   private static ZoneText build(
-      String label, Consumer<ZoneReader.Sink> reading, Consumer<String> warnings) {
+      String label, Consumer<ZoneReader.Sink> reading, Consumer<String> warnings, Function<ZoneBuilder, Zone> finish) {
     Collector collector = new Collector();
     reading.accept(collector);
     ZoneBuilder builder = collector.builder;
@@ -161,7 +167,7 @@ public final class ZoneFiles {
     }
     collector.strays.warning().ifPresent(warnings);
     try {
-      return new ZoneText(builder.finish(), collector.hidden, collector.base);
+      return new ZoneText(finish.apply(builder), collector.hidden, collector.base);
     } catch (Refusal refusal) {
       // The builder keeps no places, so read again for the bad record, or its name's last.
       AtomicReference<String> place = new AtomicReference<>(label);

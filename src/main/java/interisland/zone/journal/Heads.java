@@ -12,6 +12,7 @@ import interisland.zone.Zone;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.List;
 
 /**
  * Computes heads. The hashes run over records in their canonical form, never over a link encoding.
@@ -101,8 +102,8 @@ final class Heads {
   byte[] digest(Zone zone) {
     ByteBuffer sum = ByteBuffer.allocate(Sha256.BYTES);
     addRecord(sum, requireNonNull(zone.soa()), 1);
-    for (Name owner : zone.names()) {
-      for (Rr record : zone.at(owner)) {
+    for (List<Rr> records : zone.recordsInAnyOrder()) {
+      for (Rr record : records) {
         addRecord(sum, record, 1);
       }
     }

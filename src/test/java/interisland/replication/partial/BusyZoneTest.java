@@ -2,6 +2,9 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.replication.partial.wire.PartialTable;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -18,6 +21,8 @@ import org.xbill.DNS.Type;
 
 /** What a wildcard over many held names costs its origin, its subscriber and other zones. */
 class BusyZoneTest {
+  private static final byte[] SWEEPS = PartialTable.SWEEPS.key().toBytes();
+
   private final Island.World world = new Island.World();
   private final Island earth = new Island(world, "earth");
   private final Island mars = new Island(world, "mars");
@@ -67,6 +72,31 @@ class BusyZoneTest {
       assertThat(earth.replica.state.position() - before).as("log entries").isLessThan(5);
       assertCurrent("earth.");
     }
+  }
+
+  @Test
+  void aBurstThatHasEndedIsSentWithoutASweep() {
+    earth.create(
+        "earth.",
+        IntStream.range(0, 6000)
+            .mapToObj(i -> "host" + i + ".earth. 60 IN A 10.1.1.1")
+            .toArray(String[]::new));
+    hold("host", 6000, "earth.");
+    world.network.bytesPerSecond = 2000;
+    for (int first : List.of(0, 2000, 4000)) {
+      earth.edit(
+          "earth.",
+          IntStream.range(first, first + 2000)
+              .mapToObj(i -> "+host" + i + ".earth. 60 IN TXT " + i * 7_919_113L)
+              .toArray(String[]::new));
+      world.scheduler.runFor(1000);
+    }
+    world.scheduler.runFor(5000);
+    assertThat(Page.read(earth.replica.state.store(), SWEEPS, Store.after(SWEEPS), 1).rows()).isEmpty();
+    assertThat(mars.zone("earth.").soa()).isNotEqualTo(earth.zone("earth.").soa());
+
+    world.scheduler.runFor(600_000);
+    assertCurrent("earth.");
   }
 
   @Test

@@ -26,6 +26,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.MergedNames;
 import interisland.zone.lookup.ProvedVerdicts;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -45,7 +46,7 @@ import org.xbill.DNS.Type;
  * range that is still to be marked. The state loop owns it.
  */
 public final class Subscriptions implements Ledger.Listener {
-  /** How many watches one commit or one command marks; the rest wait as ranges. */
+  /** How many watches one command marks, beyond one for each name that it changes. The rest wait as ranges. */
   private static final int MARKS_AT_ONCE = 500;
 
   private static final int ZONES_AT_ONCE = 100;
@@ -165,11 +166,14 @@ public final class Subscriptions implements Ledger.Listener {
       return;
     }
     // Sorted, since the order of marking reaches the link, and a set's order may differ by node.
+    List<Range> ranges = new ArrayList<>();
     for (Name owner : new TreeSet<>(changed)) {
       if (!before.at(owner).equals(after.at(owner))) {
-        mark(reach(before, after, owner));
+        ranges.add(reach(before, after, owner));
       }
     }
+    marksLeft += ranges.size();
+    mark(ranges);
   }
 
   /** Notes that these verdicts of an own partial zone changed, and no others. */
@@ -338,19 +342,33 @@ public final class Subscriptions implements Ledger.Listener {
   }
 
   private void mark(Range range) {
-    Page page = Page.read(store, range.from(), range.to(), marksLeft);
-    marksLeft -= page.rows().size();
-    page.rows().forEach(row -> mark(Watches.subscription(row)));
-    byte[] rest = page.next();
-    if (rest != null) {
-      // Ranges with one end merge, so a change that repeats does not pile up.
-      Name apex = Name.fromWire(rest, PartialTable.read(rest).position());
-      byte[] key = unmarked(apex).raw(range.to()).toBytes();
-      unmarkedZones.add(apex);
-      byte[] earlier = store.get(key);
-      if (earlier == null || Arrays.compareUnsigned(rest, earlier) < 0) {
-        store.put(key, rest);
+    mark(List.of(range));
+  }
+
+  /** All are read before any is written, since each scan first flushes the store's writes. */
+  private void mark(List<Range> ranges) {
+    List<Page.Row> rows = new ArrayList<>();
+    List<Range> rests = new ArrayList<>();
+    for (Range range : ranges) {
+      Page page = Page.read(store, range.from(), range.to(), marksLeft);
+      marksLeft -= page.rows().size();
+      rows.addAll(page.rows());
+      if (page.next() != null) {
+        rests.add(new Range(page.next(), range.to()));
       }
+    }
+    rows.forEach(row -> mark(Watches.subscription(row)));
+    rests.forEach(this::markLater);
+  }
+
+  /** Ranges with one end merge, so a change that repeats does not pile up. */
+  private void markLater(Range range) {
+    Name apex = Name.fromWire(range.from(), PartialTable.read(range.from()).position());
+    byte[] key = unmarked(apex).raw(range.to()).toBytes();
+    unmarkedZones.add(apex);
+    byte[] earlier = store.get(key);
+    if (earlier == null || Arrays.compareUnsigned(range.from(), earlier) < 0) {
+      store.put(key, range.from());
     }
   }
 

@@ -19,7 +19,7 @@ final class SweepPace {
   /** A zone is starved after this many looks that find its backlog no smaller than it has been. */
   private static final int PATIENCE = 4;
 
-  /** A zone since its last seal. */
+  /** A zone since its last seal. The sequence is that of the last look. */
   private record Trend(long seals, long sequence, long leastBacklog, int looks) {}
 
   private final StateContext replica;
@@ -94,11 +94,11 @@ final class SweepPace {
       Trend trend =
           old == null || old.seals != served.seals || backlog < old.leastBacklog
               ? new Trend(served.seals, sequence, backlog, 0)
-              : new Trend(old.seals, old.sequence, old.leastBacklog, old.looks + 1);
+              : new Trend(old.seals, sequence, old.leastBacklog, old.looks + 1);
       trends.put(apex, trend);
       // A zone that stands still will be sealed in its turn, unless others keep it from being
       // marked.
-      boolean moves = sequence != trend.sequence || served.marked == 0;
+      boolean moves = (old != null && sequence != old.sequence) || served.marked == 0;
       // Once the looks since a seal have cost as much as a sweep, there is no need for patience.
       int looks = served.looks > served.names ? trend.looks + PATIENCE : moves ? trend.looks : 0;
       if (looks > longest) {

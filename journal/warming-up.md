@@ -1,0 +1,42 @@
+# Warming up for a backlog
+
+## The problem
+
+A gateway that holds a large zone applies no edit for the whole of a blackout. If it was started in that time, the JVM has compiled none of that code.
+So the drain's first 15 s are its worst: the compilers take up to a third of a core, and `state` runs slow code meanwhile. The worst day kills the leader just then.
+
+A flight recording of those seconds, at full size and 60,000 lookups a second, showed what is compiled:
+
+| the optimising compiler, seconds in the first 22 | before | with the warm-up |
+|---|---|---|
+| `zone`, `zone.delta`, `zone.journal` | 2.27 | 0.41 |
+| `zone.lookup` | 0.61 | under 0.02 |
+| all else: the link, ciphers, checkpoints, misses | 2.00 | 1.45 |
+
+The second row was a surprise. Lookups had run for 20 s, and were compiled. But a zone that stands still has no entry newer than a view, no new SOA and no age of its own.
+The first edit took four branches that the compiled code had left out, so the JVM threw the whole lookup path away, at first light.
+
+## Options
+
+| option | result |
+|---|---|
+| profiles in the start-up cache | tried earlier: a return took 8.7 to 10.2 s, as everything was compiled at once |
+| only the first compiler | tried earlier: 67% of a core against 53 |
+| warm up at every start | not built: a gateway that returns has no CPU to spare |
+| made-up names and records | not built: they would have to be shaped like some workload, and any other would throw the code away again |
+| **random changes to a sample of the real zone, when the plan says that a blackout is ending** | chosen |
+
+`BacklogWatch` asks the plan every 10 s whether what an origin sends two minutes from now would arrive later than what it sends now. While it would not, the origin is in a blackout.
+When that ends, for a whole zone of at least 100,000 names that is at least six hours old, `MockBacklog` copies 16,000 of its names into a scratch table. It draws 4,000 transactions, and applies their scripts
+30 times with the production classes, under lookups of both the new and the last version. Nothing replicated is touched.
+
+The thread pauses between rounds, and has no low priority. Every pause of the collector waits for all threads, so a starved one would hold up lookups.
+
+## What it gains
+
+RESULTS
+
+## What it does not do
+
+A contact that the plan does not show gets no warm-up, and nor does a gateway that starts within a contact. The link, the ciphers and the saving of checkpoints still compile in the drain.
+On the worst day it also compiles lookups before the load starts, which a real gateway would have done by serving. That part of the gain is the benchmark's alone.

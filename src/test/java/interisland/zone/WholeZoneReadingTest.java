@@ -1,0 +1,61 @@
+package interisland.zone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.file.ZoneFiles;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+class WholeZoneReadingTest {
+  private static final Name APEX = Name.of("earth.");
+  private static final Zone SIGNED =
+      ZoneFiles.parse(
+          """
+          $ORIGIN earth.
+          $TTL 60
+          @ SOA ns a 1 1 1 1 60
+          @ NS ns.moon.
+          @ RRSIG SOA 13 1 60 20300101000000 20260101000000 1 earth. AAAA
+          $GENERATE 1-20000 h$.empty A 10.0.0.1
+          $GENERATE 1-20000 h$.empty TXT text-of-$
+          """,
+          "test");
+
+  private final ZoneTables tables = new ZoneTables();
+
+  @Test
+  void everyRecordOfOneVersionComesOnce() {
+    Zone before = install(SIGNED);
+    Name added = Name.of("new.earth.");
+    tables.put(APEX, Name.of("h7.empty.earth."), List.of());
+    tables.put(APEX, added, List.of(new Rr(added, Type.A, 60, new byte[4])));
+    for (Zone version : List.of(before, tables.snapshot().get(APEX))) {
+      List<Rr> expected = new ArrayList<>();
+      version.names().forEach(name -> expected.addAll(version.at(name)));
+      List<Rr> found = new ArrayList<>();
+      version.recordsInAnyOrder().forEach(found::addAll);
+      assertThat(version.recordsInAnyOrder()).hasSizeGreaterThan(1);
+      assertThat(found.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  void aZoneThatWasBuiltForReadingGetsItsIndexIfItIsInstalled() {
+    ZoneBuilder builder = new ZoneBuilder(APEX);
+    builder.add(SIGNED.soa());
+    SIGNED.recordsInAnyOrder().forEach(records -> records.forEach(builder::add));
+    Zone copy = builder.finishForReading();
+    assertThat(copy.signing()).isNull();
+    assertThat(copy.size()).isEqualTo(SIGNED.size());
+    assertThat(install(copy).signing().firstExpiry()).isEqualTo(SIGNED.signing().firstExpiry());
+  }
+
+  private Zone install(Zone zone) {
+    tables.install(zone, new ZoneInfo("earth", 1, 0, false), new Head(1, 0, new byte[0], new byte[0]));
+    return tables.snapshot().get(APEX);
+  }
+}
