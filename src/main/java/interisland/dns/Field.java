@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -34,7 +33,10 @@ import org.xbill.DNS.utils.base32;
  * @param show turns wire form into text, and refuses whatever is not sound
  * @param check reads and refuses what {@code show} does, but need make no text
  */
-record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> show, Consumer<DataReader> check) {
+record Field(
+    BiConsumer<Words, ByteWriter> parse,
+    Function<DataReader, String> show,
+    Consumer<DataReader> check) {
   static final HexFormat DIGITS = HexFormat.of().withUpperCase();
   static final base32 BASE_32 = new base32(base32.Alphabet.BASE32HEX, false, false);
 
@@ -50,13 +52,15 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
   static final Field U32 = number(4, _ -> -1);
   static final Field ALGORITHM = number(1, DNSSEC.Algorithm::value);
   static final Field CERTIFICATE_TYPE = number(2, CERTRecord.CertificateType::value);
-  static final Field SECONDS = new Field((in, out) -> out.u32(seconds(in.next())), U32.show, U32.check);
+  static final Field SECONDS =
+      new Field((in, out) -> out.u32(seconds(in.next())), U32.show, U32.check);
   static final Field TYPE =
       new Field((in, out) -> out.u16(type(in.next())), in -> Rdata.typeName(in.u16()), U16.check);
   static final Field TIME =
       new Field(
           (in, out) -> out.u32(time(in.next())),
-          in -> DATE.format(LocalDateTime.ofEpochSecond(in.number(4), 0, ZoneOffset.UTC)), U32.check);
+          in -> DATE.format(LocalDateTime.ofEpochSecond(in.number(4), 0, ZoneOffset.UTC)),
+          U32.check);
   static final Field IPV4 =
       new Field(
           (in, out) -> out.raw(Words.address(in.next(), Address.IPv4)), in -> address(in.take(4)));
@@ -68,12 +72,15 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
   static final Field NAME =
       new Field(
           (in, out) -> out.raw(in.nextName().toWireCanonical()),
-          in -> Name.adopt(in.name(_ -> 0)).toString(), in -> in.name(_ -> 0));
+          in -> Name.adopt(in.name(_ -> 0)).toString(),
+          in -> in.name(_ -> 0));
 
   /** In all other types, where a signature covers the name's case. */
   static final Field CASED_NAME =
       new Field(
-          (in, out) -> out.raw(in.nextName().toWire()), in -> name(in.name(wire -> wire.length)), in -> in.name(wire -> wire.length));
+          (in, out) -> out.raw(in.nextName().toWire()),
+          in -> name(in.name(wire -> wire.length)),
+          in -> in.name(wire -> wire.length));
 
   /** A PTR's target. People read a DNS-SD instance's label (RFC 6763), so that keeps its case. */
   static final Field POINTER =
@@ -91,9 +98,14 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
 
   static final Field HEX =
       new Field(
-          (in, out) -> out.raw(Words.hex(in.joined())), in -> DIGITS.formatHex(in.lastField()), DataReader::lastField);
+          (in, out) -> out.raw(Words.hex(in.joined())),
+          in -> DIGITS.formatHex(in.lastField()),
+          DataReader::lastField);
   static final Field BASE_64 =
-      new Field((in, out) -> out.raw(base64(in.joined())), in -> base64(in.lastField()), DataReader::lastField);
+      new Field(
+          (in, out) -> out.raw(base64(in.joined())),
+          in -> base64(in.lastField()),
+          DataReader::lastField);
   static final Field SALT =
       new Field(
           (in, out) -> counted(Words.hex(orNothing(in.next())), out),
@@ -107,11 +119,17 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
             }
             counted(hash, out);
           },
-          in -> BASE_32.toString(in.take(in.u8())), in -> in.take(in.u8()));
+          in -> BASE_32.toString(in.take(in.u8())),
+          in -> in.take(in.u8()));
 
   /** For a field that is too rare, or too quickly shown, to need a check of its own. */
   Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> show) {
-    this(parse, show, in -> { var _ = show.apply(in); });
+    this(
+        parse,
+        show,
+        in -> {
+          var _ = show.apply(in);
+        });
   }
 
   /** A number, which may also be given by a name that the function knows. */
@@ -125,7 +143,8 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
             out.u8((int) (value >> (8 * left)) & 0xff);
           }
         },
-        in -> Long.toString(in.number(bytes)), in -> in.number(bytes));
+        in -> Long.toString(in.number(bytes)),
+        in -> in.number(bytes));
   }
 
   /** Hexadecimal digits in groups of so many bytes, as in an EUI or a locator. */
@@ -288,7 +307,13 @@ record Field(BiConsumer<Words, ByteWriter> parse, Function<DataReader, String> s
     int date = (int) (digits / 1_000_000);
     int time = (int) (digits % 1_000_000);
     return (int)
-        LocalDateTime.of(date / 10_000, date / 100 % 100, date % 100, time / 10_000, time / 100 % 100, time % 100)
+        LocalDateTime.of(
+                date / 10_000,
+                date / 100 % 100,
+                date % 100,
+                time / 10_000,
+                time / 100 % 100,
+                time % 100)
             .toEpochSecond(ZoneOffset.UTC);
   }
 }

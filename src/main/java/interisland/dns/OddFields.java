@@ -23,7 +23,8 @@ final class OddFields {
   private static final Pattern PREFIX = Pattern.compile("(!?)([12]):([^/]+)/(\\d+)");
 
   /** RFC 4034, 4.1.2. */
-  static final Field TYPES = new Field(OddFields::parseTypes, OddFields::showTypes, in -> readTypes(in, _ -> {}));
+  static final Field TYPES =
+      new Field(OddFields::parseTypes, OddFields::showTypes, in -> readTypes(in, _ -> {}));
 
   static final Field NXT_TYPES = bitmap(Field::type, Rdata::typeName, 1, 127);
   private static final int LOGIN_PORT = 513;

@@ -158,7 +158,9 @@ public final class Rdata {
   /** The data as dig shows it, or as {@code \# length digits} if it is unknown or not sound. */
   public static String text(int type, byte[] data) {
     Field format = FORMATS.get(type);
-    return format == null || fault(type, data) != null ? digits(data) : format.show().apply(new DataReader(data));
+    return format == null || fault(type, data) != null
+        ? digits(data)
+        : format.show().apply(new DataReader(data));
   }
 
   /** Why a name server would refuse the data, or null if it is sound. */
@@ -169,7 +171,9 @@ public final class Rdata {
     Field format = FORMATS.get(type);
     try {
       if (format != null) {
-        require(Arrays.equals(checked(type, format, new DataReader(data)), data), "its names are not in lower case");
+        require(
+            Arrays.equals(checked(type, format, new DataReader(data)), data),
+            "its names are not in lower case");
       }
       return null;
     } catch (MalformedException unsound) {

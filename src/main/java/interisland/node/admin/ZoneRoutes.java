@@ -50,7 +50,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -204,7 +203,8 @@ public final class ZoneRoutes implements RouteGroup {
     }
     orders.give(new OwnZoneCommand.Part(apex, upload, index, part, true, keepSerial));
     awaitBuilding(apex);
-    return orders.give(new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
+    return orders.give(
+        new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base));
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */

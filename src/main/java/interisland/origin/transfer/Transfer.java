@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One AXFR or IXFR under way. It makes a few messages only when the last have left, so a slow client
- * holds no thread and little memory. Its steps run in the background, one at a time.
+ * One AXFR or IXFR under way. It makes a few messages only when the last have left, so a slow
+ * client holds no thread and little memory. Its steps run in the background, one at a time.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // every failure reaches done
 final class Transfer {

@@ -156,7 +156,9 @@ public final class Transfers {
 
   private static Transfer.Source everything(Zone zone) {
     Iterator<List<Rr>> pieces = zone.recordsInAnyOrder().iterator();
-    return () -> CompletableFuture.completedFuture(pieces.hasNext() ? Optional.of(pieces.next().iterator()) : Optional.empty());
+    return () ->
+        CompletableFuture.completedFuture(
+            pieces.hasNext() ? Optional.of(pieces.next().iterator()) : Optional.empty());
   }
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */

@@ -57,7 +57,10 @@ final class Columns {
     ByteWriter out = new ByteWriter().u8(FORMAT);
     for (ByteWriter stream : streams) {
       byte[] plain = stream.toBytes();
-      byte[] packed = plain.length < WORTH_COMPRESSING ? plain : compress(plain, stream.equals(get(Column.DATA)));
+      byte[] packed =
+          plain.length < WORTH_COMPRESSING
+              ? plain
+              : compress(plain, stream.equals(get(Column.DATA)));
       if (packed.length < plain.length) {
         out.varint(plain.length * 2L + 1).sized(packed);
       } else {

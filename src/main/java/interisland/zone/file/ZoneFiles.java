@@ -54,7 +54,11 @@ public final class ZoneFiles {
     return readText(file, origin, warnings, ZoneBuilder::finishForReading);
   }
 
-  private static ZoneText readText(Path file, @Nullable Name origin, Consumer<String> warnings, Function<ZoneBuilder, Zone> finish) {
+  private static ZoneText readText(
+      Path file,
+      @Nullable Name origin,
+      Consumer<String> warnings,
+      Function<ZoneBuilder, Zone> finish) {
     ZoneText text =
         build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings, finish);
     Zone zone = text.zone();
@@ -78,7 +82,11 @@ public final class ZoneFiles {
   }
 
   public static ZoneText parseText(byte[] text, String label) {
-    return build(label, sink -> new ZoneReader(sink, null).read(text, label), LOG::warn, ZoneBuilder::finish);
+    return build(
+        label,
+        sink -> new ZoneReader(sink, null).read(text, label),
+        LOG::warn,
+        ZoneBuilder::finish);
   }
 
   /** The zone that a file holds. It is read only as far as its SOA record. */
@@ -158,7 +166,10 @@ public final class ZoneFiles {
   }
 
   private static ZoneText build(
-      String label, Consumer<ZoneReader.Sink> reading, Consumer<String> warnings, Function<ZoneBuilder, Zone> finish) {
+      String label,
+      Consumer<ZoneReader.Sink> reading,
+      Consumer<String> warnings,
+      Function<ZoneBuilder, Zone> finish) {
     Collector collector = new Collector();
     reading.accept(collector);
     ZoneBuilder builder = collector.builder;

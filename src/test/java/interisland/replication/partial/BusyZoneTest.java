@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Page;
 import interisland.base.store.Store;
-import interisland.replication.partial.wire.PartialTable;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.PartialTable;
 import interisland.ticket.Island;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,7 +92,8 @@ class BusyZoneTest {
       world.scheduler.runFor(1000);
     }
     world.scheduler.runFor(5000);
-    assertThat(Page.read(earth.replica.state.store(), SWEEPS, Store.after(SWEEPS), 1).rows()).isEmpty();
+    assertThat(Page.read(earth.replica.state.store(), SWEEPS, Store.after(SWEEPS), 1).rows())
+        .isEmpty();
     assertThat(mars.zone("earth.").soa()).isNotEqualTo(earth.zone("earth.").soa());
 
     world.scheduler.runFor(600_000);

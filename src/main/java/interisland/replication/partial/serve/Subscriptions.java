@@ -46,7 +46,10 @@ import org.xbill.DNS.Type;
  * range that is still to be marked. The state loop owns it.
  */
 public final class Subscriptions implements Ledger.Listener {
-  /** How many watches one command marks, beyond one for each name that it changes. The rest wait as ranges. */
+  /**
+   * How many watches one command marks, beyond one for each name that it changes. The rest wait as
+   * ranges.
+   */
   private static final int MARKS_AT_ONCE = 500;
 
   private static final int ZONES_AT_ONCE = 100;
