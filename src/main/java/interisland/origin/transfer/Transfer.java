@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One AXFR or IXFR under way. It makes a few messages only when the last have left, so a slow
- * client holds no thread and little memory. Its steps run in the background, one at a time.
+ * One AXFR or IXFR under way. It makes a message only when the last has left, so a slow client
+ * holds no thread and little memory. Its steps run in the background, one at a time.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // every failure reaches done
 final class Transfer {
@@ -22,9 +22,6 @@ final class Transfer {
     CompletableFuture<Optional<Iterator<Rr>>> next();
   }
 
-  /** Waking a thread costs as much as packing a message. */
-  private static final int MESSAGES_A_STEP = 4;
-
   private final KeyedRequest request;
   private final Rr soa;
   private final Source source;
@@ -33,9 +30,6 @@ final class Transfer {
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
   private Iterator<Rr> piece;
   private boolean lastPiece;
-
-  /** Messages leave in order, so this stands for all that were made. */
-  private CompletableFuture<?> sent = CompletableFuture.completedFuture(true);
 
   /** The record that did not fit the last message. */
   private @Nullable Rr carried;
@@ -55,26 +49,22 @@ final class Transfer {
   }
 
   private void proceed() {
-    // The key may have been revoked since the last step.
+    // The key may have been revoked since the last message.
     request.require(Right.TRANSFER);
-    for (int messages = 0; carried != null || piece.hasNext(); ) {
+    while (carried != null || piece.hasNext()) {
       carried = carried == null ? piece.next() : carried;
-      if (packer.add(carried)) {
-        carried = null;
-        continue;
-      }
-      sent = request.send(packer.take());
-      if (++messages == MESSAGES_A_STEP) {
-        after(sent, _ -> proceed());
+      if (!packer.add(carried)) {
+        after(request.send(packer.take()), _ -> proceed());
         return;
       }
+      carried = null;
     }
     if (lastPiece) {
       after(request.send(packer.take()), _ -> done.complete(true));
       return;
     }
     after(
-        sent.thenComposeAsync(_ -> source.next(), background),
+        source.next(),
         next -> {
           lastPiece = next.isEmpty();
           piece = next.orElseGet(() -> List.of(soa).iterator());
