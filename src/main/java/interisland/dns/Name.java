@@ -232,15 +232,26 @@ public final class Name implements Comparable<Name> {
 
   @Override
   public int compareTo(Name other) {
-    byte[] a = treeKey();
-    byte[] b = other.treeKey();
-    for (int at = 0; at < a.length && at < b.length; at += a[at] + 1) {
-      int order = Arrays.compareUnsigned(a, at + 1, at + 1 + a[at], b, at + 1, at + 1 + b[at]);
-      if (order != 0) {
-        return order;
-      }
+    int extra = labels() - other.labels();
+    int order = Integer.signum(extra);
+    int mine = 0;
+    int theirs = 0;
+    for (; extra > 0; extra--) {
+      mine += wire[mine] + 1;
     }
-    return Integer.compare(a.length, b.length);
+    for (; extra < 0; extra++) {
+      theirs += other.wire[theirs] + 1;
+    }
+    // The difference nearest to the root decides.
+    while (wire[mine] != 0) {
+      int myEnd = mine + wire[mine] + 1;
+      int theirEnd = theirs + other.wire[theirs] + 1;
+      int label = Arrays.compareUnsigned(wire, mine + 1, myEnd, other.wire, theirs + 1, theirEnd);
+      order = label == 0 ? order : label;
+      mine = myEnd;
+      theirs = theirEnd;
+    }
+    return order;
   }
 
   @Override

@@ -110,9 +110,13 @@ final class ZoneChanges {
 
   private Touched touch(Name apex, long moreBytes) {
     bytes += moreBytes + (zones.containsKey(apex) ? 0 : USUAL_DESCRIPTION_BYTES);
-    if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
+    if (bytes <= ZoneEditor.MAX_CHANGE_BYTES) {
+      return zones.computeIfAbsent(apex, _ -> new Touched());
+    }
+    // Clearing goes through all the room that the map once needed.
+    if (!zones.isEmpty()) {
       zones.clear();
     }
-    return zones.computeIfAbsent(apex, _ -> new Touched());
+    return new Touched();
   }
 }
