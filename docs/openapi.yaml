@@ -35,6 +35,43 @@ paths:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
         "202": {description: "Still pending.", content: {application/json: {schema: {$ref: "#/components/schemas/Pending"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    get:
+      summary: Say why a name does or does not resolve. It issues no ticket
+      x-access: networks
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}, description: "A by default."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  status: {type: string, description: "That of a lookup, or miss."}
+                  reason: {type: string}
+                  remedy: {type: [string, "null"]}
+                  steps:
+                    type: array
+                    description: The name, and each name that an alias leads to.
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        suffix: {type: [string, "null"]}
+                        island: {type: [string, "null"]}
+                        zone: {type: [string, "null"]}
+                        held: {type: string}
+                  zones:
+                    type: array
+                    items: {type: object, properties: {zone: {type: string}, serial: {type: integer}, stale: {type: boolean}, age_s: {type: integer}}}
+                  alarms:
+                    type: array
+                    description: Those about these suffixes, islands and zones.
+                    items: {type: object, properties: {kind: {type: string}, subject: {type: string}, cause: {type: string}, node: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/inbox:
     get:
       summary: List the requester's answered tickets
@@ -109,6 +146,10 @@ paths:
                 properties:
                   now_ms: {type: integer}
                   links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+                  ways:
+                    type: array
+                    description: For the first few other islands, when a bundle that leaves now arrives, and how long it waits for contacts.
+                    items: {type: object, properties: {island: {type: string}, arrival_ms: {type: integer}, wait_ms: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/plan:
     get:
@@ -193,6 +234,7 @@ paths:
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
+        - {name: local, in: query, schema: {type: boolean}, description: "Serve it at this island alone, under any name."}
         - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
         - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
@@ -633,6 +675,27 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites:
+    get:
+      summary: The sites around this island, those that have been behind longest first
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "The sites.", content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Site"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites/add:
+    post:
+      summary: Add a site with its link
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: address, in: query, required: true, schema: {type: string}, description: "The IP address and port at which it takes bundles."}
+      requestBody:
+        description: "One party, and its contacts with this island."
+        content: {application/json: {schema: {$ref: "#/components/schemas/Federation"}}}
+      responses:
+        "200": {description: "The federation that the site starts from.", content: {application/json: {schema: {$ref: "#/components/schemas/Federation"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/keys/rotate:
     post:
       summary: Announce a new key
@@ -723,6 +786,7 @@ paths:
         - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
         - {name: key, in: query, schema: {type: string}, description: "The name of a TSIG key of the secrets file."}
         - {name: patterns, in: query, schema: {type: string}, description: "Its zones, with commas between; all by default."}
+        - {name: no_key, in: query, schema: {type: boolean}, description: "Let this address transfer these zones without TSIG."}
       requestBody:
         description: "Optional: a new TSIG key, as algorithm:name:base64."
         content:
@@ -801,6 +865,56 @@ paths:
                         zone: {type: string}
                         verdict: {type: string}
                         used: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/names/pending:
+    get:
+      summary: List the names that the island awaits
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: under, in: query, schema: {type: string}, description: "The names at and below this one; all by default."}
+        - {name: limit, in: query, schema: {type: integer}, description: "1,000 by default, and at most 10,000."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  more: {type: boolean}
+                  withheld_zones: {type: array, items: {type: string}, description: "Every name in these waits too."}
+                  names:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, origin: {type: string}, state: {type: string}, expected: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/orders:
+    get:
+      summary: List the latest orders, oldest first
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer}, description: "100 by default."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  orders:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        number: {type: integer}
+                        time: {type: string}
+                        token: {type: string, description: "The token's name."}
+                        from: {type: string}
+                        node: {type: string}
+                        order: {type: string}
+                        outcome: {type: string, description: "Begins with done, refused or unknown."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/names/drop:
     post:
@@ -1045,6 +1159,7 @@ components:
         cluster: {$ref: "#/components/schemas/Cluster"}
         feeds: {type: object}
         post: {type: object}
+        sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
     ZoneStatus:
       type: object
       properties:
@@ -1167,6 +1282,16 @@ components:
         plan_version: {type: integer}
         parties: {type: integer}
         neighbours_behind: {type: array, items: {type: string}}
+        party: {type: string, description: "Whose directory it is."}
+    Site:
+      type: object
+      properties:
+        site: {type: string}
+        silent: {type: boolean}
+        heard_at: {type: integer, description: "Mission milliseconds, or 0."}
+        behind_since: {type: [integer, "null"], description: "Since when it has lacked changes without confirming any."}
+        backlog_bytes: {type: integer}
+        month_bytes: {type: integer}
     Followed:
       type: object
       properties:
@@ -1187,6 +1312,7 @@ components:
       properties:
         address: {type: string}
         key: {type: [string, "null"]}
+        no_key: {type: boolean}
         patterns: {type: array, items: {type: string}}
     Resolvers:
       type: object

@@ -1,11 +1,13 @@
 package interisland.node;
 
 import interisland.dns.access.Access;
+import interisland.node.admin.DiagnosisRoutes;
 import interisland.node.admin.DirectoryRoutes;
 import interisland.node.admin.FeedRoutes;
 import interisland.node.admin.HealthWatch;
 import interisland.node.admin.NameRoutes;
 import interisland.node.admin.OutsideRoutes;
+import interisland.node.admin.RecordedOrders;
 import interisland.node.admin.ResumeRoutes;
 import interisland.node.admin.UpstreamRoutes;
 import interisland.node.admin.ZoneRoutes;
@@ -19,12 +21,13 @@ import interisland.serve.http.DnsQueryRoutes;
 import interisland.serve.http.LookupRoutes;
 import interisland.serve.http.PageRoutes;
 import interisland.serve.http.RouteGroup;
-import interisland.serve.http.ServerTls;
 import interisland.serve.http.StatusRoutes;
 import interisland.serve.http.UpdateRoutes;
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /** Puts a gateway's groups of HTTP routes together. */
 final class Api {
@@ -33,22 +36,31 @@ final class Api {
 
   private Api() {}
 
-  /** Starting the server takes CPU from the first DNS answer, so it waits a little for that. */
-  static ApiServer serve(Gateway gateway, GatewayConfig config, HealthWatch health)
+  /** Starting the server takes CPU from the first DNS answer, so callers wait a little for that. */
+  static ApiServer serve(
+      Gateway gateway,
+      GatewayConfig config,
+      ServerSocketChannel socket,
+      Optional<SSLContext> tls,
+      HealthWatch health)
       throws IOException, InterruptedException {
     for (int waits = 0; waits < WAITS && !gateway.fence().mayAnswer(); waits++) {
       Thread.sleep(WAIT_MS);
     }
     Thread.sleep(WAIT_MS);
-    GatewayConfig.Tls tls = config.httpTls().orElse(null);
-    return new ApiServer(
-        config.http(),
-        tls == null ? Optional.empty() : Optional.of(ServerTls.load(tls.certificate(), tls.key())),
-        config.access(),
-        groups(gateway, config.access(), health));
+    return new ApiServer(socket, tls, config.access(), groups(gateway, config.access(), health));
   }
 
   static List<RouteGroup> groups(Gateway gateway, Access access, HealthWatch health) {
+    return List.of(
+        new RecordedOrders(
+            gateway.island(),
+            gateway.fence(),
+            gateway.identity().self().name(),
+            routes(gateway, access, health)));
+  }
+
+  private static List<RouteGroup> routes(Gateway gateway, Access access, HealthWatch health) {
     Island island = gateway.island();
     return List.of(
         new LookupRoutes(
@@ -64,6 +76,7 @@ final class Api {
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access),
         new NameRoutes(island, gateway.fence()),
+        new DiagnosisRoutes(island, gateway.fence(), health),
         new OutsideRoutes(island, gateway.fence()),
         new DnsQueryRoutes(gateway.answerer()),
         new ContactRoutes(island.state(), island.directory()),

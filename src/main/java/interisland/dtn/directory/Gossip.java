@@ -1,7 +1,5 @@
 package interisland.dtn.directory;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
@@ -14,27 +12,32 @@ import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Topology;
 import interisland.federation.Party;
+import interisland.federation.plan.Routes;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a book's statements from neighbour to neighbour, so that each crosses a link at most once
  * each way, and learns who knows our keys. It repeats only what is unanswered a round trip later. A
  * party that has lost its state may be unable to say so, for want of the plan or of a key, so a
- * silent neighbour is sent the whole log unasked. The store's owner owns it. Only {@link #due} and
- * {@link #toRemind} depend on the node; the rest is deterministic.
+ * silent neighbour is sent the whole log unasked, unless it could have answered an invitation. The
+ * store's owner owns it. Only {@link #due} and {@link #toRemind} depend on the node; the rest is
+ * deterministic.
  */
 final class Gossip {
   private static final byte[] LIFE = Keyspace.DIRECTORY.key(2).toBytes();
@@ -51,6 +54,14 @@ final class Gossip {
   /** Bounds the work of one command. */
   private static final int MAX_DUE = 16;
 
+  private static final int MAX_LOOKS = 128;
+
+  /** So much of the log may go to a neighbour that is not known to be listening. */
+  private static final int UNASKED_BYTES = 4096;
+
+  /** A neighbour within this round trip is asked first. */
+  private static final long NEAR_MS = 10_000;
+
   /** The longest step from one life to the next, in milliseconds of the clock: about 5 hours. */
   private static final long MAX_STRIDE = 1 << 24;
 
@@ -66,6 +77,12 @@ final class Gossip {
   private long life;
   private @Nullable Topology indexed;
   private SortedSet<String> neighbours = new TreeSet<>();
+
+  /** The neighbours that lack some of our log, while that ends at {@link #behindAt}. */
+  private NavigableSet<String> behind = new TreeSet<>();
+
+  private long behindAt = GossipState.NOTHING;
+  private String lookedAt = "";
 
   /**
    * Loads what the store has.
@@ -135,23 +152,48 @@ final class Gossip {
 
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
-    return neighbours().stream()
-        .filter(name -> peer(name).confirmed < federationState.log.end())
-        .toList();
+    return List.copyOf(behind());
   }
 
-  /** The parties that {@link #send} should be called for now. */
+  private NavigableSet<String> behind() {
+    SortedSet<String> all = neighbours();
+    if (behindAt != federationState.log.end()) {
+      behindAt = federationState.log.end();
+      behind =
+          all.stream()
+              .filter(name -> isBehind(peer(name)))
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return behind;
+  }
+
+  private boolean isBehind(GossipState peer) {
+    return peer.has() < federationState.log.end();
+  }
+
+  /** Parties that {@link #send} should be called for now. Many are looked at in turns. */
   List<String> due(MissionClock clock) {
-    Stream<String> unaware = isAnnouncing() ? unawareOfKeys().stream() : Stream.empty();
-    return Stream.concat(neighboursBehind().stream(), unaware)
-        .distinct()
-        .filter(
-            name ->
-                federationState.topology().knows(name)
-                    && isDue(peer(name), clock)
-                    && notices.canReach(name))
-        .limit(MAX_DUE)
-        .toList();
+    NavigableSet<String> waiting = behind();
+    if (isAnnouncing()) {
+      waiting = new TreeSet<>(waiting);
+      waiting.addAll(unawareOfKeys());
+    }
+    List<String> due = new ArrayList<>();
+    for (int left = Math.min(MAX_LOOKS, waiting.size()); left > 0 && due.size() < MAX_DUE; left--) {
+      String name = Objects.requireNonNullElse(waiting.higher(lookedAt), waiting.first());
+      lookedAt = name;
+      if (!isOutOfReach(name)
+          && isDue(peer(name), clock)
+          && federationState.topology().knows(name)
+          && notices.canReach(name)) {
+        due.add(name);
+      }
+    }
+    return due;
+  }
+
+  private boolean isOutOfReach(String party) {
+    return notices.isOutOfReach(party) && federationState.topology().routes().plan().isLeaf(party);
   }
 
   /** The neighbours that {@link #remind} should be called for now: once in each silence. */
@@ -159,11 +201,9 @@ final class Gossip {
     Set<String> silent = notices.silent();
     reminded.keySet().retainAll(silent);
     return silent.stream()
+        .filter(name -> reminded.getOrDefault(name, 0L) < federationState.log.end())
+        .filter(name -> !notices.isOutOfReach(name) && notices.canReach(name))
         .sorted()
-        .filter(
-            name ->
-                reminded.getOrDefault(name, 0L) < federationState.log.end()
-                    && notices.canReach(name))
         .limit(MAX_DUE)
         .toList();
   }
@@ -178,12 +218,8 @@ final class Gossip {
   void send(String party, long now) {
     GossipState peer = peer(party);
     boolean repeat = !hasNews(peer);
-    if (neighbours().contains(party) && peer.confirmed < federationState.log.end()) {
-      Batches.cut(
-              federationState.log,
-              Math.max(0, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed)))
-          .forEach(fragment -> post(party, fragment));
-      peer.sent = federationState.log.end();
+    if (neighbours().contains(party) && isBehind(peer)) {
+      sendLog(peer, repeat ? peer.confirmed : Math.max(peer.sent, peer.confirmed), now);
     }
     if (awaitsKeys(peer)) {
       post(party, new Notice.KeysQuestion());
@@ -201,6 +237,29 @@ final class Gossip {
     save(peer);
   }
 
+  /**
+   * Each copy of a long stretch would lie in custody for as long as its neighbour is away. So a
+   * near one is first sent an empty batch, and the stretch follows its acknowledgement.
+   */
+  private void sendLog(GossipState peer, long from, long now) {
+    StatementLog log = federationState.log;
+    peer.hailed =
+        !peer.listening && log.exceeds(peer.has(), UNASKED_BYTES) && isNear(peer.name, now);
+    peer.listening = false;
+    peer.sent = peer.hailed ? from : log.end();
+    long start = Math.max(0, from);
+    (peer.hailed
+            ? Batches.cut(0, 0, List.of())
+            : Batches.cut(start, log.end(), log.after(Math.max(start, peer.gave))))
+        .forEach(fragment -> post(peer.name, fragment));
+  }
+
+  private boolean isNear(String party, long now) {
+    Routes routes = federationState.topology().routes();
+    return routes.roundTrip(federationState.self, party, now).orElse(Long.MAX_VALUE)
+        < now + NEAR_MS;
+  }
+
   /** Takes a notice, which may hold anything. */
   void receive(Packet packet) {
     Topology topology = federationState.topology();
@@ -216,8 +275,7 @@ final class Gossip {
       federationState.alarms.report(
           AlarmKind.BAD_LETTER, from, "a notice was discarded: " + e.getMessage());
     }
-    if (!awaitsKeys(peer)
-        && (peer.confirmed >= federationState.log.end() || !neighbours().contains(from))) {
+    if (!awaitsKeys(peer) && (!isBehind(peer) || !neighbours().contains(from))) {
       federationState.alarms.clear(UNANSWERED, from);
     }
     save(peer);
@@ -240,6 +298,8 @@ final class Gossip {
       case Notice.Piece fragment -> read(peer, fragment);
       case Notice.Ack ack -> {
         if (ack.theirLife() == life) {
+          peer.listening |= peer.hailed;
+          peer.hailed = false;
           peer.confirmed =
               Math.max(peer.confirmed, Math.min(ack.position(), federationState.log.end()));
         } else if (ack.theirLife() > life) {
@@ -262,13 +322,15 @@ final class Gossip {
     for (var batch = batches.take(peer.name, peer.read);
         batch.isPresent();
         batch = batches.take(peer.name, peer.read)) {
-      for (Statement.Signed signed : batch.get().statements()) {
-        if (federationState.accept(peer.name, signed).orElse(null) instanceof Statement.Keys keys
+      boolean hadAll = !isBehind(peer);
+      for (Statement.Body news : federationState.accept(peer.name, batch.get().statements())) {
+        if (news instanceof Statement.Keys keys
             && keys.keys().size() > 1
             && !keys.name().equals(federationState.self)) {
           answerKeys(keys.name());
         }
       }
+      peer.gave = hadAll ? federationState.log.end() : peer.gave;
       peer.read = Math.max(peer.read, batch.get().to());
       took = true;
     }
@@ -291,7 +353,8 @@ final class Gossip {
 
   private boolean hasNews(GossipState peer) {
     return (neighbours().contains(peer.name)
-            && Math.max(peer.sent, peer.confirmed) < federationState.log.end())
+            && !peer.hailed
+            && Math.max(peer.sent, peer.has()) < federationState.log.end())
         || (awaitsKeys(peer) && peer.keysAsked < federationState.keysVersion(federationState.self));
   }
 
@@ -317,15 +380,13 @@ final class Gossip {
     Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
       indexed = topology;
+      behindAt = GossipState.NOTHING;
       neighbours = new TreeSet<>();
       Set<String> seen = new HashSet<>(List.of(federationState.self));
       for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
         for (String next : topology.routes().plan().neighbours(open.remove())) {
           if (seen.add(next)) {
-            (requireNonNull(topology.federation().party(next)).kind() == Party.Kind.AGENT
-                    ? open
-                    : neighbours)
-                .add(next);
+            (topology.party(next).kind() == Party.Kind.AGENT ? open : neighbours).add(next);
           }
         }
       }
@@ -365,6 +426,11 @@ final class Gossip {
   }
 
   private void save(GossipState peer) {
+    if (isBehind(peer) && neighbours.contains(peer.name)) {
+      behind.add(peer.name);
+    } else {
+      behind.remove(peer.name);
+    }
     peers.put(peer.name, peer);
     federationState.store.put(
         Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));

@@ -67,13 +67,14 @@ record Rotation(FederationState federationState, Gossip gossip) {
   DirectoryStatus status(long offset) {
     boolean switched = federationState.switchedAt() != 0;
     return new DirectoryStatus(
+        federationState.self,
         federationState.ownKeys(),
         !isUnderWay() ? "none" : switched ? "switched" : "announced",
         isUnderWay() && !switched ? gossip.unawareOfKeys() : List.of(),
         switched
             ? Instant.ofEpochMilli(federationState.switchedAt() + OVERLAP_MS + offset).toString()
             : null,
-        federationState.federation().version(Statement.PLAN),
+        PlanChanges.newest(federationState.federation()),
         federationState.federation().parties().size(),
         gossip.neighboursBehind());
   }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StreamState {
   static final List<Transport.Channel> CHANNELS = List.of(Transport.Channel.values());
-  static final int ACK_PRIORITY = 0;
+  static final int ACK_PRIORITY = Packet.ACK_PRIORITY;
 
   /** Fragments further ahead of delivery, about 2.6 GB, are dropped and come again. */
   static final long MAX_AHEAD = 2_000_000;
@@ -123,6 +124,43 @@ final class StreamState {
     }
   }
 
+  /** Sends a head and a body that {@link SharedBodies} keeps, as if they were one message. */
+  void sendShare(String to, Transport.Channel channel, byte[] head, byte[] body, byte[] digest) {
+    PeerStreams them = correspondents.change(to);
+    PeerStreams.Streams streams = them.on(channel);
+    long first = streams.next;
+    boolean wasSettled = streams.unacknowledged.isEmpty();
+    correspondents.bodies.append(them, channel, head, digest, body.length, PIECE_BYTES);
+    beginWait(them, streams, wasSettled);
+    if (hasKey(them)) {
+      var start = new StreamFrame.Piece(them.outgoingRenewed, channel, first, false, new byte[0]);
+      int count = (int) (streams.next - first);
+      int keyIds = topology.get().keyring().keyIds(to);
+      byte[] reference =
+          Outgoing.referenceToShare(to, keyIds, streamFrame(them, start), count, head, digest);
+      CustodyQueue lane = new CustodyQueue(priority(channel), to, replica.island());
+      long index = custody.addReferences(lane, reference, count);
+      LongStream.range(index, index + count).forEach(each -> offer.accept(lane, each));
+    }
+  }
+
+  private void beginWait(PeerStreams them, PeerStreams.Streams streams, boolean wasSettled) {
+    if (them.unansweredSince == 0) {
+      them.unansweredSince = replica.time();
+    }
+    if (wasSettled) {
+      streams.advanced(replica.time());
+    }
+  }
+
+  void pulse(String to, Transport.Channel channel, byte[] message) {
+    PeerStreams them = correspondents.change(to);
+    StreamFrame.Pulse pulse =
+        new StreamFrame.Pulse(
+            them.outgoingRenewed, channel, ++them.pulses.sent, them.on(channel).next, message);
+    post(them, priority(channel), false, pulse);
+  }
+
   /** Even an empty message has one fragment. */
   static List<byte[]> cut(byte[] message, int fragmentBytes) {
     List<byte[]> fragments = new ArrayList<>();
@@ -135,14 +173,9 @@ final class StreamState {
   /** Puts a stream's next fragment in the outbox. It is for the caller to send it. */
   StreamFrame.Piece append(
       PeerStreams them, Transport.Channel channel, byte[] bytes, boolean last) {
-    if (them.unansweredSince == 0) {
-      them.unansweredSince = replica.time();
-    }
     PeerStreams.Streams streams = them.on(channel);
     streams.addFragment(bytes.length + Packet.MAX_BYTES - PIECE_BYTES);
-    if (streams.unacknowledged.size() == 1) {
-      streams.advanced(replica.time());
-    }
+    beginWait(them, streams, streams.unacknowledged.size() == 1);
     return putInOutbox(
         them, new StreamFrame.Piece(them.outgoingRenewed, channel, streams.next++, last, bytes));
   }
@@ -185,7 +218,11 @@ final class StreamState {
     List<byte[]> channels =
         them.channels.stream().map(each -> each.received.toBytes(ACK_BYTES_PER_CHANNEL)).toList();
     List<Long> settled = them.channels.stream().map(PeerStreams.Streams::settled).toList();
-    post(them, ACK_PRIORITY, false, new StreamFrame.Ack(them.incomingRenewed, channels, settled));
+    post(
+        them,
+        ACK_PRIORITY,
+        false,
+        new StreamFrame.Ack(them.incomingRenewed, channels, settled, them.pulses.heard));
   }
 
   /** Takes a packet for this island, which may hold anything. */
@@ -233,8 +270,7 @@ final class StreamState {
   void deliver(List<Run> runs) {
     budget = Transport.WORK_A_COMMAND;
     runs.forEach(this::receive);
-    List<PeerStreams> ready =
-        correspondents.busy().stream().filter(PeerStreams::hasMessage).toList();
+    List<PeerStreams> ready = correspondents.withMessage();
     for (Transport.Channel channel : BY_PRIORITY) {
       for (PeerStreams each : ready) {
         PeerStreams them = correspondents.change(each.island);
@@ -331,7 +367,22 @@ final class StreamState {
           sharedPayloads.covered(them, cover);
         }
       }
+      case StreamFrame.Pulse pulse -> keep(them, pulse);
       case StreamFrame.Ack ack -> discharge(them, ack);
+    }
+  }
+
+  /** One that is out of place is acknowledged, which tells a sender that has gone back in time. */
+  private void keep(PeerStreams them, StreamFrame.Pulse pulse) {
+    long delivered = them.on(pulse.channel()).delivered;
+    boolean kept = pulse.renewed() == them.incomingRenewed && them.pulses.add(pulse, delivered);
+    them.owesAck |= !kept;
+    handPulses(them, pulse.channel());
+  }
+
+  private void handPulses(PeerStreams them, Transport.Channel channel) {
+    for (StreamFrame.Pulse pulse : them.pulses.takeDue(channel, them.on(channel).delivered)) {
+      read(them, channel, pulse.bytes());
     }
   }
 
@@ -379,8 +430,11 @@ final class StreamState {
     }
   }
 
-  /** Whether they hold a fragment that we have not written, or we lack one that we acknowledged. */
+  /** Whether they have had what we have not written, or we lack a fragment that we acknowledged. */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
+    if (ack.renewed() == them.outgoingRenewed && ack.pulse() > them.pulses.sent) {
+      return true;
+    }
     for (Transport.Channel channel : CHANNELS) {
       PeerStreams.Streams streams = them.on(channel);
       Ranges kept = Ranges.read(ack.channels().get(channel.code()));
@@ -425,6 +479,11 @@ final class StreamState {
     streams.ends.remove(0, end);
     streams.delivered = end;
     streams.awaited.removeIf(rest -> rest.number() < end);
+    read(them, channel, message);
+    handPulses(them, channel);
+  }
+
+  private void read(PeerStreams them, Transport.Channel channel, byte @Nullable [] message) {
     Transport.Reader reader = readers.get(channel);
     spent = Math.max(LEAST_WORK, message == null ? 0 : message.length);
     try {
@@ -471,26 +530,40 @@ final class StreamState {
     post(them, priority(fragment.channel()), isAwaited(fragment.channel()), fragment);
   }
 
-  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
-    Topology known = topology.get();
-    if (!known.knows(them.island)) {
+  private boolean hasKey(PeerStreams them) {
+    if (!topology.get().knows(them.island)) {
       replica
           .alarms()
           .raise(
               AlarmKind.NO_KEY, them.island, "messages wait for it, but no key is listed for it");
-      return;
+      return false;
     }
     replica.alarms().clear(AlarmKind.NO_KEY, them.island);
+    return true;
+  }
+
+  private void post(PeerStreams them, int priority, boolean awaited, StreamFrame.Body body) {
+    if (!hasKey(them)) {
+      return;
+    }
+    Topology known = topology.get();
     CustodyQueue lane = new CustodyQueue(priority, them.island, known.self());
     if (body instanceof StreamFrame.Piece fragment) {
       int keyIds = known.keyring().keyIds(them.island);
       byte[] reference =
           Outgoing.reference(them.island, keyIds, streamFrame(them, fragment), fragment);
-      offer.accept(lane, custody.addReference(lane, reference));
+      offer.accept(lane, custody.addReferences(lane, reference, 1));
     } else {
       long self = known.number(known.self());
       Packet packet =
-          new Packet(self, known.number(them.island), priority, awaited, 0, seal(them, body));
+          new Packet(
+              self,
+              known.number(them.island),
+              priority,
+              awaited,
+              body instanceof StreamFrame.Pulse,
+              0,
+              seal(them, body));
       offer.accept(lane, custody.add(lane, packet));
     }
   }

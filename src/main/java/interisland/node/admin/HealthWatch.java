@@ -6,14 +6,13 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
-import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.dns.Name;
-import interisland.dtn.stream.TransportStatus;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
+import interisland.replication.feed.Pulse;
 import interisland.serve.http.Call;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,23 +129,33 @@ public final class HealthWatch {
   }
 
   /** Only the leader runs the link. The others hear what it finds. */
+  private List<Alarm> judgeOthers(Island parts, Reach reach) {
+    if (parts.directory().federation().parties().size() == 1) {
+      return List.of();
+    }
+    var both =
+        CompletableFuture.completedFuture(parts)
+            .thenComposeAsync(
+                each -> {
+                  List<Pulse> pulses = each.feeds().pulses();
+                  return each.transport().status().thenApply(post -> Map.entry(post, pulses));
+                },
+                parts.state().loop());
+    var seen = Call.await(both, PATIENCE);
+    MissionClock clock = parts.state().clock();
+    long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
+    return reach.alarms(seen.getKey(), seen.getValue(), clock.now(), margin);
+  }
+
   private void judgeLinks() {
     Island parts = gateway.island();
-    MissionClock clock = parts.state().clock();
     if (gateway.cluster().role() != ReplicatedLog.Role.LEADER) {
       links.set(List.of());
       return;
     }
     Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
     try {
-      CompletableFuture<Island> here = CompletableFuture.completedFuture(parts);
-      Loop loop = parts.state().loop();
-      var pulses = here.thenApplyAsync(each -> each.feeds().pulses(), loop);
-      TransportStatus post =
-          Call.await(here.thenComposeAsync(each -> each.transport().status(), loop), PATIENCE);
-      long margin = Math.max(HEARTBEAT_MARGIN_MS, clock.during(SETTLE_MS));
-      List<Alarm> found =
-          new ArrayList<>(reach.alarms(post, Call.await(pulses, PATIENCE), clock.now(), margin));
+      List<Alarm> found = new ArrayList<>(judgeOthers(parts, reach));
       found.addAll(judgeSignatures(parts, reach));
       links.set(found);
     } catch (Refusal busy) {
@@ -157,6 +166,9 @@ public final class HealthWatch {
   private List<Alarm> judgeSignatures(Island parts, Reach reach) {
     List<SignatureExpiry.Signed> signed =
         SignatureExpiry.own(island, gateway.fence().latest().zones());
+    if (signed.isEmpty()) {
+      return List.of();
+    }
     CompletableFuture<Set<Name>> hidden =
         CompletableFuture.supplyAsync(
             () ->

@@ -23,6 +23,8 @@ public record FeedStatus(
    * An origin that this island follows.
    *
    * @param lastHeartbeat the origin's time in its last heartbeat here, or 0
+   * @param transactionsHeld the sum of its whole zones' sequences here, which rises by one for each
+   *     serial that is applied
    * @param transactionsBehind how many that heartbeat listed that are not yet applied
    * @param stagedBytes what has come of full copies and long messages that are not yet complete
    * @param offeredEpoch a new epoch that waits for an operator's adoption
@@ -36,6 +38,7 @@ public record FeedStatus(
       int zonesListed,
       int zonesWhole,
       int zonesBehind,
+      long transactionsHeld,
       long transactionsBehind,
       long stagedBytes,
       @Nullable Long offeredEpoch,
@@ -51,6 +54,7 @@ public record FeedStatus(
   /**
    * An island that takes an origin's feed from this one.
    *
+   * @param behindSince since when it has lacked changes without confirming any; null if it has all
    * @param backlogBytes history kept for it or for islands behind it, before compression
    * @param zones its zones, those with the most backlog first
    */
@@ -58,6 +62,7 @@ public record FeedStatus(
       String island,
       String origin,
       long lastHeard,
+      @Nullable Long behindSince,
       int zoneCount,
       long backlogBytes,
       List<Delivery> zones) {}

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -15,10 +16,13 @@ import java.util.stream.Collectors;
  */
 final class Round {
   private final Transport transport;
+  private final Predicate<String> isAlone;
   private final List<FeedSubscriber> waiting;
   private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
 
-  Round(Transport transport, List<FeedSubscriber> waiting) {
+  /** {@code isAlone} says of an island that no other can share its way. */
+  Round(Transport transport, List<FeedSubscriber> waiting, Predicate<String> isAlone) {
+    this.isAlone = isAlone;
     this.transport = transport;
     this.waiting = waiting;
   }
@@ -27,6 +31,7 @@ final class Round {
     return hasOwnRoom(subscriber, lane)
         || (waiting.size() > 1
             && !subscriber.pipeline.isOverfull()
+            && !isAlone.test(subscriber.island)
             && transport
                 .way(subscriber.island, lane.channel)
                 .filter(way -> waysWithRoom.computeIfAbsent(lane, this::findWays).contains(way))

@@ -12,6 +12,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
+import interisland.node.TlsPorts;
 import interisland.node.config.FederationFile;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
@@ -20,7 +21,6 @@ import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
 import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
-import interisland.serve.http.ServerTls;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
 import java.io.IOException;
@@ -43,6 +43,9 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = "Check configs, scenarios, federation files (plans) and zone files.")
 final class CheckCommand implements Callable<Integer> {
+  /** Each costs a search of the plan, and a headquarters may have thousands. */
+  private static final int ISLANDS_TRIED = 32;
+
   /** The verdict on one file: what it holds, or its first fault. */
   record Report(String file, boolean ok, String message, List<String> warnings) {}
 
@@ -136,12 +139,29 @@ final class CheckCommand implements Callable<Integer> {
         .formatted(plan.format(), count(plan.contacts().size(), "contact"));
   }
 
-  private static void checkTls(GatewayConfig.Tls tls) {
-    try {
-      var _ = ServerTls.load(tls.certificate(), tls.key());
-    } catch (IOException e) {
-      throw Refusal.invalid("http_tls: cannot read " + e.getMessage());
-    }
+  /** Suggests a wait that covers each island which the plan brings near enough. */
+  private static void suggestWait(NodeConfig config, List<String> warnings) {
+    Routes routes = new Routes(config.federation().contacts());
+    String self = config.party().name();
+    long now = config.clock().now();
+    config.federation().parties().stream()
+        .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
+        .limit(ISLANDS_TRIED)
+        .flatMapToLong(
+            party ->
+                routes.arrival(self, party.name(), now).stream()
+                    .flatMap(
+                        open ->
+                            routes.roundTrip(self, party.name(), open).stream()
+                                .map(back -> back - open)))
+        .map(roundTripMs -> Math.ceilDiv(roundTripMs, 1000) + 1)
+        .filter(seconds -> seconds <= GatewayConfig.MAX_WAIT_FOR_REPLY_S)
+        .max()
+        .ifPresent(
+            seconds ->
+                warnings.add(
+                    "the plan has a short link, yet a host's first try for a new name gets only a ticket. To answer it, set wait_for_reply_s = "
+                        + seconds));
   }
 
   /** A config may be checked on another machine, and by another user, than will run it. */
@@ -171,7 +191,10 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               gateway.peerTls().context();
-              gateway.httpTls().ifPresent(CheckCommand::checkTls);
+              var _ = TlsPorts.certificate(gateway);
+              if (gateway.waitForReply().isZero()) {
+                suggestWait(config, warnings);
+              }
               gateway.xdpInterface().ifPresent(name -> warnOfXdp(name, gateway, warnings));
               return "gateway %s of %s, with %s"
                   .formatted(
