@@ -136,6 +136,7 @@ public final class GatewayProcess {
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
       CollectorThreads.hasten();
+      BacklogWarmUp.start(gateway);
       NeighbourAddresses neighbours =
           new NeighbourAddresses(
               gateway.island().directory().addresses(),
