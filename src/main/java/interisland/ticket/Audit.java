@@ -6,9 +6,7 @@ import interisland.replication.partial.Partials;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A leader's slow walk over the pending tickets, for those that no arrival will wake: their suffix
@@ -17,14 +15,11 @@ import java.util.Set;
 final class Audit {
   private static final int TICKETS_AT_ONCE = 50;
 
-  /** A step costs a read at random for each ticket. */
+  /** A step costs a read at random for each ticket's request. */
   private static final long PAUSE_NANOS = 450_000_000;
 
   private final StateContext replica;
   private final Partials partials;
-
-  /** No ticket below this number is pending. */
-  private long floor;
 
   private long next;
   private long steppedAt;
@@ -38,7 +33,7 @@ final class Audit {
   /** Looks at some more tickets, and returns the awaited names of those that are stuck. */
   List<Name> step(TicketStore ticketStore) {
     if (ticketStore.open() == 0) {
-      floor = ticketStore.issued() + 1;
+
       return List.of();
     }
     long now = replica.loop().nanos();
@@ -46,20 +41,9 @@ final class Audit {
       return List.of();
     }
     steppedAt = now;
-    long start = next > ticketStore.issued() ? floor : Math.max(next, floor);
-    boolean allAnswered = start == floor;
-    Set<Name> stuck = new LinkedHashSet<>();
-    next = ticketStore.issued() + 1;
-    for (Ticket ticket : ticketStore.from(start, TICKETS_AT_ONCE)) {
-      next = ticket.number() + 1;
-      allAnswered &= ticket.answered();
-      if (allAnswered) {
-        floor = next;
-      } else if (!ticket.answered() && isStuck(ticket)) {
-        stuck.add(ticket.awaited());
-      }
-    }
-    return List.copyOf(stuck);
+    List<Ticket> tickets = ticketStore.waiting(next, Long.MAX_VALUE, TICKETS_AT_ONCE);
+    next = tickets.size() < TICKETS_AT_ONCE ? 0 : tickets.getLast().place() + 1;
+    return tickets.stream().filter(this::isStuck).map(Ticket::awaited).distinct().toList();
   }
 
   private boolean isStuck(Ticket ticket) {

@@ -212,7 +212,7 @@ public final class BatchingIssuer implements TicketIssuer {
     private boolean judge(Miss miss) {
       TicketRequest application = miss.application();
       byte[] fingerprint = terms.ids().fingerprint(application);
-      Ticket ticket = TicketStore.latest(replica.store(), fingerprint);
+      Ticket ticket = terms.stored().latest(application, fingerprint);
       boolean pending = ticket != null && !ticket.answered() && ticket.number() <= terms.issued();
       if (ticket != null && pending && tickets.standing.covers(ticket)) {
         repeat(miss, ticket);
@@ -242,8 +242,7 @@ public final class BatchingIssuer implements TicketIssuer {
       if (!ticket.question().confirm()) {
         repeats.note(miss.key(), pending, loop);
         // An answer that came in between had nothing to forget.
-        Ticket again = TicketStore.get(replica.store(), ticket.number());
-        if (again == null || again.answered()) {
+        if (!terms.stored().stillWaits(ticket)) {
           repeats.forget(miss.application());
         }
       }
@@ -308,7 +307,7 @@ public final class BatchingIssuer implements TicketIssuer {
             zones,
             answer.last(),
             question.type(),
-            () -> tickets.terms().counts().peekPending(miss.application().address()),
+            () -> tickets.terms().stored().counts.peekPending(miss.application().address()),
             journal.unfolded())
         : Expectation.of(now);
   }

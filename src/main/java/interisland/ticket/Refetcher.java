@@ -30,7 +30,7 @@ final class Refetcher {
    */
   private BitSet asked = new BitSet();
 
-  /** The ticket to go on from, or 0 between walks. */
+  /** The place to go on from, or 0 between walks. */
   private long next;
 
   private long viewOfLastWalk = -1;
@@ -60,14 +60,12 @@ final class Refetcher {
       }
       viewOfLastWalk = view;
     }
-    List<Ticket> tickets = store.from(next, TICKETS_AT_ONCE);
+    List<Ticket> tickets = store.answered(next, TICKETS_AT_ONCE);
     long unpinned = store.unpinnedThrough();
     for (Ticket ticket : tickets) {
-      if (ticket.answered()) {
-        look(ticket, ticket.number() > unpinned);
-      }
+      look(ticket, ticket.number() > unpinned);
     }
-    next = tickets.size() < TICKETS_AT_ONCE ? 0 : tickets.getLast().number() + 1;
+    next = tickets.size() < TICKETS_AT_ONCE ? 0 : tickets.getLast().place() + 1;
   }
 
   private void look(Ticket ticket, boolean pinned) {

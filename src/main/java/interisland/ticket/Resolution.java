@@ -1,14 +1,10 @@
 package interisland.ticket;
 
-import interisland.base.codec.ByteReader;
-import interisland.base.codec.ByteWriter;
-import interisland.base.store.Page;
-import interisland.base.store.Store;
-import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.ask.Arrival;
+import interisland.ticket.Wakes.Wake;
 import interisland.zone.lookup.Answer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -33,33 +29,8 @@ final class Resolution {
 
   private static final long RECENT_MS = Duration.ofDays(1).toMillis();
 
-  /**
-   * Tickets to look at.
-   *
-   * @param from where to go on in the waiting table; empty at the start
-   * @param at the mission time of the arrival, or 0 if it was stored without one
-   */
-  private record Wake(Name name, Arrival arrival, byte[] from, long at) {
-    @SuppressWarnings("EnumOrdinal") // the order is the format
-    static Wake read(byte[] bytes) {
-      ByteReader in = new ByteReader(bytes);
-      return new Wake(
-          Name.fromWire(in.sized()),
-          Arrival.values()[in.u8()],
-          in.sized(),
-          in.remaining() > 0 ? in.varint() : 0);
-    }
-
-    @SuppressWarnings("EnumOrdinal") // the order is the format
-    byte[] toBytes() {
-      return new ByteWriter()
-          .sized(name.wire())
-          .u8(arrival.ordinal())
-          .sized(from)
-          .varint(at)
-          .toBytes();
-    }
-  }
+  /** Passing over this many tickets costs about as much as looking at one. */
+  private static final int PASSED_FOR_ONE = 32;
 
   /** What becomes of a question's tickets: they wait for a name, or with null are answered. */
   private record Fate(@Nullable Name awaited, boolean homeless) {}
@@ -68,8 +39,7 @@ final class Resolution {
   private final Partials partials;
   private final TicketStore ticketStore;
   private final Consumer<TicketRequest> delivered;
-  private final StoredQueue names;
-  private final StoredQueue subtrees;
+  private final Wakes wakes;
 
   /** The consumer hears of each ticket that enters its inbox. */
   Resolution(
@@ -81,53 +51,65 @@ final class Resolution {
     this.partials = partials;
     this.ticketStore = ticketStore;
     this.delivered = delivered;
-    names = new StoredQueue(replica.store(), TicketTable.NAME_WAKES.key().toBytes());
-    subtrees = new StoredQueue(replica.store(), TicketTable.ZONE_WAKES.key().toBytes());
+    wakes = new Wakes(replica.store());
+  }
+
+  void flush() {
+    wakes.flush();
   }
 
   void wake(Name name, Arrival arrival) {
     if (ticketStore.open() > 0) {
-      names.add(new Wake(name, arrival, new byte[0], replica.time()).toBytes());
+      wakes.add(new Wake(name, arrival, replica.time()));
     }
   }
 
   void wakeWithin(Name apex) {
     if (ticketStore.open() > 0) {
-      subtrees.add(new Wake(apex, Arrival.OTHER, new byte[0], replica.time()).toBytes());
+      wakes.addSubtree(apex);
     }
   }
 
   boolean isDue() {
-    return !names.isEmpty() || !subtrees.isEmpty();
+    return !wakes.isEmpty();
   }
 
   /** Replies go first: a look at a subtree must not ask again for a name whose reply is queued. */
   void resolveSlice() {
     for (int left = SLICE; left > 0 && isDue(); ) {
-      boolean exact = !names.isEmpty();
-      StoredQueue queue = exact ? names : subtrees;
-      Wake wake = Wake.read(queue.first());
-      ByteWriter within = TicketStore.waitingWithin(wake.name);
-      byte[] prefix = (exact ? within.u8(0) : within).toBytes();
-      byte[] from = wake.from.length == 0 ? prefix : wake.from;
-      Page page = Page.read(replica.store(), from, Store.after(prefix), left);
-      byte[] next = page.next();
-      if (next == null) {
-        queue.dropFirst();
-      } else {
-        queue.replaceFirst(new Wake(wake.name, wake.arrival, next, wake.at).toBytes());
+      Wake wake = wakes.firstName();
+      left -= Math.max(1, wake == null ? surveySome(left) : wakeSome(wake, left));
+    }
+  }
+
+  /** Looks at up to so many of a name's tickets, and returns the work done. */
+  private int wakeSome(Wake wake, int limit) {
+    TicketStore.Waiters waiters = ticketStore.waitersOf(wake.name(), wakes.nameFrom(), limit);
+    wakes.nameReached(waiters.next());
+    lookAt(waiters.tickets(), wake);
+    return waiters.work();
+  }
+
+  /** Reads up to so many tickets, looks at those in woken subtrees, and returns the work done. */
+  private int surveySome(int limit) {
+    Wakes.Survey survey = wakes.survey(ticketStore.waitingEnd());
+    List<Ticket> read = ticketStore.waiting(survey.from(), survey.to(), limit);
+    List<Ticket> woken = read.stream().filter(each -> wakes.isSurveyed(each.awaited())).toList();
+    long next = read.size() < limit ? survey.to() : read.getLast().place() + 1;
+    wakes.surveyReached(next);
+    lookAt(woken, new Wake(Name.ROOT, Arrival.OTHER, 0));
+    return woken.size() + (int) Math.min(read.size(), (next - survey.from()) / PASSED_FOR_ONE);
+  }
+
+  private void lookAt(List<Ticket> tickets, Wake wake) {
+    Map<Question, Fate> fates = new TreeMap<>(QUESTIONS);
+    for (Ticket ticket : tickets) {
+      Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
+      if (fate.awaited == null) {
+        answer(ticket, fate.homeless);
+      } else if (!fate.awaited.equals(ticket.awaited())) {
+        ticketStore.move(ticket, fate.awaited);
       }
-      Map<Question, Fate> fates = new TreeMap<>(QUESTIONS);
-      for (Page.Row row : page.rows()) {
-        Ticket ticket = TicketStore.waiter(row);
-        Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
-        if (fate.awaited == null) {
-          answer(ticket, fate.homeless);
-        } else if (!fate.awaited.equals(ticket.awaited())) {
-          ticketStore.move(ticket, fate.awaited);
-        }
-      }
-      left -= Math.max(1, page.rows().size());
     }
   }
 
@@ -142,7 +124,7 @@ final class Resolution {
     Answer answer = partials.lookUp(question.name(), question.type());
     if (question.isMissedBy(answer, replica.island())) {
       boolean missing = answer.status() == Answer.Status.MISS;
-      Arrival arrival = answer.last().equals(wake.name) ? wake.arrival : Arrival.OTHER;
+      Arrival arrival = answer.last().equals(wake.name()) ? wake.arrival() : Arrival.OTHER;
       if (arrival == Arrival.NO_ZONE) {
         // A name that was dropped may have been wanted again since, and then has a wake to come.
         return partials.isBeingResolved(answer.last(), question.type())
@@ -165,8 +147,8 @@ final class Resolution {
 
   /** A reply counts as a use of its name, so for a while a pin would only cost a read. */
   private boolean isPinnedByItsReply(Answer answer, Wake wake) {
-    return wake.arrival == Arrival.REPLY
-        && replica.time() - wake.at < RECENT_MS
-        && answer.chain().equals(List.of(wake.name));
+    return wake.arrival() == Arrival.REPLY
+        && replica.time() - wake.at() < RECENT_MS
+        && answer.chain().equals(List.of(wake.name()));
   }
 }

@@ -5,14 +5,14 @@ package interisland.ticket;
  *
  * @param generation that of the store which they were read from
  * @param names held or awaited on demand
- * @param counts for {@link Counts#peekPending} alone
+ * @param stored only for the calls that any thread may make
  * @param ids for the ticket loop alone; they are right for the era and the tickets counted here
  */
 record Terms(
     long generation,
     Era era,
     TicketIds ids,
-    Counts counts,
+    TicketStore stored,
     long issued,
     long open,
     long names,
@@ -27,6 +27,6 @@ record Terms(
     long parts = 2L * era.voters().size();
     long mostPending = limitPerAddress - ofAddress * parts;
     return ofAll * parts <= nameLimit - nameLimit / Tickets.RESERVE_DIVISOR - names
-        && (open <= mostPending || counts.peekPending(address) <= mostPending);
+        && (open <= mostPending || stored.counts.peekPending(address) <= mostPending);
   }
 }

@@ -128,8 +128,13 @@ final class TicketIds {
    */
   byte[] fingerprint(TicketRequest application) {
     ByteWriter text = new ByteWriter().raw(founding).sized(application.inbox());
-    return Arrays.copyOf(
-        digest.digest(application.question().write(text, null).toBytes()), INDEX_BYTES);
+    return Arrays.copyOf(digest.digest(application.question().write(text).toBytes()), INDEX_BYTES);
+  }
+
+  /** A hash for an index. It is keyed, so that no host can fill one bucket with its names. */
+  long hash(byte[] text) {
+    digest.update(founding);
+    return ByteBuffer.wrap(digest.digest(text)).getLong();
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // each message is one block, which stands for one ticket

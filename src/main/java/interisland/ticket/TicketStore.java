@@ -5,39 +5,57 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
-import interisland.base.store.Page;
+import interisland.base.store.IndexedLog;
 import interisland.base.store.Store;
-import interisland.base.store.StoredQueue;
 import interisland.dns.Name;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored tickets and their indexes. Invariant: a ticket is either pending, with one row in the
- * waiting table, or answered, with one row in its inbox. The state loop owns it.
+ * The stored tickets, in two logs. Invariant: a ticket is in exactly one of them. A pending ticket
+ * is found by the name that it awaits, and an answered one by its place in its inbox. Both are
+ * found by their fingerprint, and by their number if that is in their ID. The state loop owns it.
  */
 final class TicketStore {
   private static final byte[] TOTALS = TicketTable.TOTALS.key().toBytes();
+  private static final byte[] UNPINNED = TicketTable.UNPINNED.key().toBytes();
+
+  /**
+   * Some of a name's waiting tickets.
+   *
+   * @param work how many places were looked at
+   * @param next the place to go on from, or 0 after the last
+   */
+  record Waiters(List<Ticket> tickets, int work, long next) {}
 
   final TicketIds ids;
   final Counts counts;
+
   private final Store store;
-  private final StoredQueue answered;
+  private final IndexedLog waiting;
+  private final IndexedLog answered;
   private long issued;
   private long open;
+
+  /** Answers expire in order, so this is also the place of the oldest that is kept. */
+  private long expired;
 
   TicketStore(Store store, byte[] secret) {
     this.store = store;
     ids = new TicketIds(store, secret);
-    answered = new StoredQueue(store, TicketTable.ANSWERED.key().toBytes());
+    waiting = TicketTable.WAITING.log(store);
+    answered = TicketTable.ANSWERED.log(store);
     counts = new Counts(store, new ByteReader(Sha256.of(secret, secret)).u64());
     byte[] totals = store.get(TOTALS);
     if (totals != null) {
       ByteReader in = new ByteReader(totals);
       issued = in.varint();
       open = in.varint();
+      expired = in.varint();
     }
   }
 
@@ -50,179 +68,213 @@ final class TicketStore {
   }
 
   boolean holdsAnswer(byte[] inbox) {
-    return store.get(inbox(inbox).u64(counts.inboxSize(inbox)).toBytes()) != null;
+    return answerAt(inbox, counts.inboxSize(inbox)) != null;
   }
 
   void unpin() {
-    setNumber(TicketTable.UNPINNED.key().toBytes(), issued);
+    store.put(UNPINNED, new ByteWriter().varint(issued).toBytes());
   }
 
   long unpinnedThrough() {
-    return number(store.get(TicketTable.UNPINNED.key().toBytes()));
+    byte[] row = store.get(UNPINNED);
+    return row == null ? 0 : new ByteReader(row).varint();
   }
 
   void saveTotals() {
-    store.put(TOTALS, new ByteWriter().varint(issued).varint(open).toBytes());
+    store.put(TOTALS, new ByteWriter().varint(issued).varint(open).varint(expired).toBytes());
   }
 
-  @Nullable Ticket get(long number) {
-    return get(store, number);
-  }
-
-  /** Any thread may call. */
-  static @Nullable Ticket get(Store store, long number) {
-    byte[] value = number == 0 ? null : store.get(key(number));
-    return value == null ? null : Ticket.read(number, value);
+  void flush() {
+    waiting.flush();
+    answered.flush();
   }
 
   /** Any block stands for something, so only a stored ticket with this ID proves it real. */
   @Nullable Ticket find(String id) {
     for (byte[] block : ids.open(id).reversed()) {
-      long number = lastNumber(block);
-      if (number <= 0 || number > issued) {
-        number = first(store.get(latestKey(Arrays.copyOf(block, TicketIds.INDEX_BYTES))));
-      }
-      Ticket ticket = get(number);
-      if (ticket != null && ids.id(ticket).equalsIgnoreCase(id)) {
-        return ticket;
+      long number = ByteBuffer.wrap(block).getLong(Long.BYTES);
+      long hash = number > 0 && number <= issued ? hashOfNumber(number) : hashOf(block);
+      for (IndexedLog log : List.of(answered, waiting)) {
+        // Oldest first, since only a question's first ticket has a derived ID.
+        for (long place : log.find(hash, 0, Integer.MAX_VALUE)) {
+          Ticket ticket = get(log, place);
+          if (ticket != null && ids.id(ticket).equalsIgnoreCase(id)) {
+            return ticket;
+          }
+        }
       }
     }
     return null;
   }
 
-  /** The newest ticket of the requester and question with this fingerprint. */
-  @Nullable Ticket latest(byte[] fingerprint) {
-    return get(number(store.probe(latestKey(fingerprint))));
+  /** The newest ticket of a requester and question. Any thread may call. */
+  synchronized @Nullable Ticket latest(TicketRequest application, byte[] fingerprint) {
+    Predicate<Ticket> isSame = ticket -> ticket.application().isRepeatOf(application);
+    Ticket pending = newest(waiting, hashOf(fingerprint), isSame);
+    return pending != null ? pending : newest(answered, hashOf(fingerprint), isSame);
   }
 
-  /** The same for any thread. */
-  static @Nullable Ticket latest(Store store, byte[] fingerprint) {
-    return get(store, number(store.peek(latestKey(fingerprint))));
+  /** Whether a pending ticket has been neither answered nor moved. Any thread may call. */
+  boolean stillWaits(Ticket ticket) {
+    return waiting.get(ticket.place()) != null;
   }
 
-  /** The stamp is as in {@link Ticket}, and {@code renewed} says that there is a latest. */
-  Ticket add(
-      TicketRequest application, byte[] fingerprint, boolean renewed, long stamp, Name awaited) {
-    Ticket ticket = new Ticket(++issued, stamp, application, awaited, 0, false);
+  /** The stamp is as in {@link Ticket}. */
+  Ticket add(TicketRequest application, byte[] fingerprint, long stamp, Name awaited) {
+    Ticket ticket = pending(++issued, stamp, application, awaited);
     open++;
-    store.put(key(ticket.number()), ticket.toBytes());
-    byte[] latestKey = latestKey(fingerprint);
-    ByteWriter numbers = new ByteWriter().varint(ticket.number());
-    Ticket first = renewed ? get(first(store.get(latestKey))) : null;
-    if (first != null && first.isDerived()) {
-      numbers.varint(first.number());
-    }
-    store.put(latestKey, numbers.toBytes());
-    store.put(waitingKey(ticket), ticket.toWaitingBytes());
+    append(ticket, fingerprint);
     counts.issue(application);
     return ticket;
   }
 
   /** Makes a pending ticket wait for the next name of its chain. */
   void move(Ticket ticket, Name awaited) {
-    Ticket moved =
-        new Ticket(ticket.number(), ticket.stamp(), ticket.application(), awaited, 0, false);
-    store.delete(waitingKey(ticket));
-    store.put(waitingKey(moved), moved.toWaitingBytes());
-    store.put(key(ticket.number()), moved.toBytes());
+    replace(ticket, pending(ticket.number(), ticket.stamp(), ticket.application(), awaited));
+  }
+
+  private Ticket pending(long number, long stamp, TicketRequest application, Name awaited) {
+    return new Ticket(waiting.end(), number, stamp, application, awaited, 0, false, 0);
   }
 
   void answer(Ticket ticket, boolean homeless, long now) {
-    TicketRequest application = ticket.application();
-    long seq = counts.answer(application);
-    long number = ticket.number();
+    long seq = counts.answer(ticket.application());
     open--;
-    store.delete(waitingKey(ticket));
-    store.put(
-        key(number),
-        new Ticket(number, ticket.stamp(), application, ticket.awaited(), seq, homeless).toBytes());
-    setNumber(inbox(application.inbox()).u64(seq).toBytes(), number);
-    answered.add(new ByteWriter().varint(now).varint(number).toBytes());
+    replace(
+        ticket,
+        new Ticket(
+            answered.end(),
+            ticket.number(),
+            ticket.stamp(),
+            ticket.application(),
+            ticket.awaited(),
+            seq,
+            homeless,
+            now));
+  }
+
+  /** Under the lock, so that {@link #latest} never finds the ticket gone. */
+  private synchronized void replace(Ticket pending, Ticket next) {
+    waiting.remove(pending.place());
+    append(next, ids.fingerprint(next.application()));
+  }
+
+  /** Puts a ticket at the end of its log, and counts nothing. */
+  void append(Ticket ticket, byte[] fingerprint) {
+    IndexedLog log = ticket.answered() ? answered : waiting;
+    long sought =
+        ticket.answered()
+            ? hashOfSeq(ticket.application().inbox(), ticket.seq())
+            : ids.hash(ticket.awaited().wire());
+    if (ticket.isDerived()) {
+      log.add(ticket.toBytes(), sought, hashOf(fingerprint));
+    } else {
+      log.add(ticket.toBytes(), sought, hashOf(fingerprint), hashOfNumber(ticket.number()));
+    }
   }
 
   /** Whether a ticket that was answered before this time is still kept. */
   boolean keepsAnswerBefore(long time) {
-    return !answered.isEmpty() && new ByteReader(answered.first()).varint() < time;
+    return expired < answered.end() && requireNonNull(get(answered, expired)).answeredAt() < time;
   }
 
   void discardOldestAnswer() {
-    ByteReader in = new ByteReader(answered.take());
-    in.varint();
-    Ticket ticket = requireNonNull(get(in.varint()));
-    store.delete(key(ticket.number()));
-    store.delete(inbox(ticket.application().inbox()).u64(ticket.seq()).toBytes());
-    byte[] latestKey = latestKey(ids.fingerprint(ticket.application()));
-    if (number(store.get(latestKey)) == ticket.number()) {
-      store.delete(latestKey);
-    }
+    answered.remove(expired++);
   }
 
   /** The answered tickets of an inbox that follow one place, up to and including another. */
   List<Ticket> inbox(byte[] inbox, long after, long through, int limit) {
-    if (after >= through) {
-      return List.of();
+    List<Ticket> page = new ArrayList<>();
+    for (long seq = after; seq < through && page.size() < limit; ) {
+      Ticket ticket = answerAt(inbox, ++seq);
+      if (ticket == null) {
+        seq = lastExpired(inbox, seq, through);
+      } else {
+        page.add(ticket);
+      }
     }
-    byte[] from = inbox(inbox).u64(after + 1).toBytes();
-    return Page.read(store, from, inbox(inbox).u64(through + 1).toBytes(), limit).rows().stream()
-        .map(row -> requireNonNull(get(new ByteReader(row.value()).varint())))
-        .toList();
+    return page;
   }
 
-  /** The tickets that are still kept, from a number on. */
-  List<Ticket> from(long number, int limit) {
-    return Page.read(store, key(number), key(issued + 1), limit).rows().stream()
-        .map(row -> Ticket.read(lastNumber(row.key()), row.value()))
-        .toList();
-  }
-
-  /** The start of the waiting rows of a name and all below it. A zero ends the name's own. */
-  static ByteWriter waitingWithin(Name name) {
-    return TicketTable.WAITING.key().raw(name.treeKey());
-  }
-
-  /** The row holds all of its ticket, which spares the answering a read at random for each. */
-  static Ticket waiter(Page.Row row) {
-    byte[] key = row.key();
-    byte[] name =
-        Arrays.copyOfRange(key, TicketTable.WAITING.key().size(), key.length - 1 - Long.BYTES);
-    return Ticket.readWaiting(lastNumber(key), Name.fromTreeKey(name), row.value());
-  }
-
-  private static long lastNumber(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
-  }
-
-  private static byte[] waitingKey(Ticket ticket) {
-    return waitingWithin(ticket.awaited()).u8(0).u64(ticket.number()).toBytes();
-  }
-
-  private static byte[] key(long number) {
-    return TicketTable.TICKETS.key().u64(number).toBytes();
-  }
-
-  private static byte[] latestKey(byte[] fingerprint) {
-    return TicketTable.LATEST.key().raw(fingerprint).toBytes();
-  }
-
-  /** The last of the one or two numbers in a row of latest tickets. */
-  private static long first(byte @Nullable [] value) {
-    if (value == null) {
-      return 0;
+  /** Searches by halves, from an answer that has expired, since the oldest go first. */
+  private long lastExpired(byte[] inbox, long known, long through) {
+    long gone = known;
+    for (long kept = through + 1; kept - gone > 1; ) {
+      long middle = (gone + kept) >>> 1;
+      if (answerAt(inbox, middle) == null) {
+        gone = middle;
+      } else {
+        kept = middle;
+      }
     }
-    ByteReader in = new ByteReader(value);
-    long latest = in.varint();
-    return in.remaining() == 0 ? latest : in.varint();
+    return gone;
   }
 
-  private static ByteWriter inbox(byte[] inbox) {
-    return TicketTable.INBOXES.key().sized(inbox);
+  private @Nullable Ticket answerAt(byte[] inbox, long seq) {
+    return newest(
+        answered,
+        hashOfSeq(inbox, seq),
+        ticket -> ticket.seq() == seq && Arrays.equals(ticket.application().inbox(), inbox));
   }
 
-  private static long number(byte @Nullable [] value) {
-    return value == null ? 0 : new ByteReader(value).varint();
+  /** Looks at up to so many places, from a given one on, for the tickets that await a name. */
+  Waiters waitersOf(Name name, long from, int limit) {
+    long[] places = waiting.find(ids.hash(name.wire()), from, limit + 1);
+    int work = Math.min(places.length, limit);
+    List<Ticket> tickets = new ArrayList<>(work);
+    for (int i = 0; i < work; i++) {
+      Ticket ticket = get(waiting, places[i]);
+      if (ticket != null && ticket.awaited().equals(name)) {
+        tickets.add(ticket);
+      }
+    }
+    return new Waiters(tickets, work, places.length > limit ? places[limit] : 0);
   }
 
-  private void setNumber(byte[] key, long number) {
-    store.put(key, new ByteWriter().varint(number).toBytes());
+  /** The place after that of every pending ticket. */
+  long waitingEnd() {
+    return waiting.end();
+  }
+
+  /** The first pending tickets from one place up to, and not including, another. */
+  List<Ticket> waiting(long from, long to, int limit) {
+    return tickets(waiting.read(from, to, limit));
+  }
+
+  /** The first answered tickets from a place on. */
+  List<Ticket> answered(long from, int limit) {
+    return tickets(answered.read(Math.max(from, expired), Long.MAX_VALUE, limit));
+  }
+
+  private static List<Ticket> tickets(List<IndexedLog.Entry> entries) {
+    return entries.stream().map(entry -> Ticket.read(entry.place(), entry.record())).toList();
+  }
+
+  private static @Nullable Ticket newest(IndexedLog log, long hash, Predicate<Ticket> isSought) {
+    long[] places = log.find(hash, 0, Integer.MAX_VALUE);
+    for (int i = places.length - 1; i >= 0; i--) {
+      Ticket ticket = get(log, places[i]);
+      if (ticket != null && isSought.test(ticket)) {
+        return ticket;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Ticket get(IndexedLog log, long place) {
+    byte[] record = log.get(place);
+    return record == null ? null : Ticket.read(place, record);
+  }
+
+  private static long hashOf(byte[] fingerprint) {
+    return ByteBuffer.wrap(fingerprint).getLong();
+  }
+
+  private long hashOfNumber(long number) {
+    return ids.hash(new ByteWriter(Long.BYTES).u64(number).finish());
+  }
+
+  private long hashOfSeq(byte[] inbox, long seq) {
+    return ids.hash(new ByteWriter().sized(inbox).varint(seq).toBytes());
   }
 }

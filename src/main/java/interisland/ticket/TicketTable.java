@@ -1,52 +1,56 @@
 package interisland.ticket;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.store.IndexedLog;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 
-/** The tables of this package's keyspace. Their order is part of the disk format. */
+/** The tables of this package's keyspace. The codes are part of the disk format. */
 enum TicketTable {
   /** The founding secret and the limits. */
-  SETTINGS,
-  /** How many tickets were issued, and how many are pending. */
-  TOTALS,
-  /** Number, to the {@link Ticket}. */
-  TICKETS,
-  /**
-   * The fingerprint of a requester and a question, to the number of their latest ticket, and then
-   * of their first, if that is another with a derived ID.
-   */
-  LATEST,
-  /** The tree key of an awaited name, a zero and a ticket's number, to the rest of it. */
-  WAITING,
+  SETTINGS(0),
+  /** How many tickets were issued, how many are pending, and how many have expired. */
+  TOTALS(1),
   /** Address, to how many tickets it was ever given. */
-  ISSUED,
+  ISSUED(5),
   /** Inbox, to its last seq. */
-  INBOX_SIZES,
-  /** Inbox and seq, to a ticket's number. */
-  INBOXES,
-  /** A queue of answered tickets, with their times. */
-  ANSWERED,
-  /** A queue of names whose waiting tickets need a look. */
-  NAME_WAKES,
-  /** The same for whole subtrees. */
-  ZONE_WAKES,
+  INBOX_SIZES(6),
   /** Address, to how many of its tickets went to the inboxes of secrets. */
-  ANSWERED_TO_SECRETS,
+  ANSWERED_TO_SECRETS(11),
   /** A count, to a later secret of the IDs and the first ticket that it holds for. */
-  RENEWALS,
+  RENEWALS(12),
   /** How far the sweep of idle counts has got. */
-  SWEEP,
+  SWEEP(13),
   /** Inbox, to how its places are numbered; see {@link InboxNumbers}. */
-  INBOX_BASES,
+  INBOX_BASES(14),
   /** The present {@link Era}. */
-  ERA,
+  ERA(15),
   /** The epoch that began with the last restore. */
-  RESTORED,
+  RESTORED(16),
   /** The last ticket that was issued before an operator dropped names. */
-  UNPINNED;
+  UNPINNED(17),
+  /** A log of the pending tickets; see {@link TicketStore}. */
+  WAITING(18),
+  /** A log of the answered tickets, in the order of their answers. */
+  ANSWERED(19),
+  /** A queue of names whose waiting tickets need a look. */
+  NAME_WAKES(20),
+  /** The same for whole subtrees. */
+  ZONE_WAKES(21),
+  /** How far the first of each kind of {@link Wakes} has got. */
+  WAKING(22);
 
-  @SuppressWarnings("EnumOrdinal") // the order is the format
+  private final int code;
+
+  TicketTable(int code) {
+    this.code = code;
+  }
+
   ByteWriter key() {
-    return Keyspace.TICKET.key(ordinal());
+    return Keyspace.TICKET.key(code);
+  }
+
+  IndexedLog log(Store store) {
+    return new IndexedLog(store, Keyspace.TICKET, code);
   }
 }

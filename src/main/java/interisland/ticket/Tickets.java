@@ -223,6 +223,10 @@ public final class Tickets implements StateModule<TicketCommand> {
     return Cbor.decode(stored, Settings.class);
   }
 
+  static TicketStore storedIn(Store store) {
+    return new TicketStore(store, settings(store).secret);
+  }
+
   private void save(Settings settings) {
     replica.store().put(SETTINGS, Cbor.encode(settings));
     limitPerAddress = settings.limitPerAddress;
@@ -251,6 +255,14 @@ public final class Tickets implements StateModule<TicketCommand> {
     standing.reloaded();
     publish(true);
     watchers.wakeAll();
+  }
+
+  @Override
+  public void flush() {
+    if (loaded != null) {
+      loaded.ticketStore.flush();
+      loaded.resolution.flush();
+    }
   }
 
   private void delivered(TicketRequest application) {
@@ -307,7 +319,7 @@ public final class Tickets implements StateModule<TicketCommand> {
             replica.store().generation(),
             era,
             ids,
-            ticketStore.counts,
+            ticketStore,
             issued,
             open,
             partials.names(),
@@ -331,7 +343,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     for (ByteReader in = new ByteReader(fold.applications()); in.remaining() > 0; ) {
       TicketRequest application = TicketRequest.read(in);
       byte[] fingerprint = ticketStore().ids.fingerprint(application);
-      if (ticketStore().latest(fingerprint) == null) {
+      if (ticketStore().latest(application, fingerprint) == null) {
         Question question = application.question();
         add(application, fingerprint, false, partials.lookUp(question.name(), question.type()));
       }
@@ -353,7 +365,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     // The miss was seen in an earlier view, and its reply may have come since.
     boolean missed = question.isMissedBy(answer, replica.island());
     byte[] fingerprint = ticketStore.ids.fingerprint(application);
-    Ticket ticket = ticketStore.latest(fingerprint);
+    Ticket ticket = ticketStore.latest(application, fingerprint);
     if (ticket == null || (ticket.answered() && missed)) {
       if (diskNearlyFull) {
         return denied(
@@ -389,7 +401,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     long stamp = renewed || era == 0 ? replica.epoch() : -era;
     byte[] address = application.address();
     Turn turn = Turn.of(ticketStore.counts.pending(address), ticketStore.counts.issuedTo(address));
-    Ticket ticket = ticketStore.add(application, fingerprint, renewed, stamp, answer.last());
+    Ticket ticket = ticketStore.add(application, fingerprint, stamp, answer.last());
     if (question.isMissedBy(answer, replica.island())) {
       boolean confirming = answer.status() != Answer.Status.MISS;
       return new Added(ticket, partials.want(answer.last(), question.type(), confirming, turn));

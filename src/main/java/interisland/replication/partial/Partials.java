@@ -23,6 +23,7 @@ import interisland.replication.partial.ask.Origin;
 import interisland.replication.partial.ask.PartialListener;
 import interisland.replication.partial.serve.Answering;
 import interisland.replication.partial.serve.NameResolver;
+import interisland.replication.partial.serve.NameSubscriber;
 import interisland.replication.partial.serve.Subscriptions;
 import interisland.replication.partial.wire.LateReply;
 import interisland.replication.partial.wire.PartialCommand;
@@ -409,6 +410,7 @@ public final class Partials implements StateModule<PartialCommand> {
   @Override
   public void flush() {
     asking.flush();
+    subscriptions.subscribers().forEach(NameSubscriber::flush);
   }
 
   @Override

@@ -116,7 +116,7 @@ public final class Asking {
   }
 
   public void flush() {
-    origins.values().forEach(origin -> origin.backlog.save());
+    origins.values().forEach(Origin::flush);
   }
 
   public void suffixesMoved() {

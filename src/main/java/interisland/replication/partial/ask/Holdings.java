@@ -75,7 +75,7 @@ public final class Holdings {
 
   public @Nullable Holding get(HeldName held) {
     byte[] key = key(held);
-    byte[] value = store.get(key);
+    byte[] value = store.probe(key);
     return value == null ? null : Holding.of(new Page.Row(key, value));
   }
 

@@ -95,6 +95,11 @@ public final class Origin {
     backlog = new RequestBacklog(store, island);
   }
 
+  void flush() {
+    unsent.flush();
+    backlog.save();
+  }
+
   /** How many names this island has requested of all origins. */
   static long requestsSent(Store store) {
     byte[] count = store.get(SENT_COUNT);

@@ -190,4 +190,10 @@ public final class NameSubscriber {
   private byte[] key(Name apex) {
     return PartialTable.SERVED.key(island).raw(apex.wire()).toBytes();
   }
+
+  /** Writes the queued requests that are only in memory. */
+  public void flush() {
+    asked.flush();
+    heldUp.flush();
+  }
 }

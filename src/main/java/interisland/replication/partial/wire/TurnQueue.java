@@ -1,22 +1,24 @@
 package interisland.replication.partial.wire;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.store.PagedQueue;
 import interisland.base.store.Store;
-import interisland.base.store.StoredQueue;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
 public final class TurnQueue {
-  private final StoredQueue[] levels = new StoredQueue[Turn.LEVELS];
+  private final PagedQueue[] levels = new PagedQueue[Turn.LEVELS];
+  private boolean changed;
 
   public TurnQueue(Store store, String island, PartialTable table) {
     for (int level = 0; level < levels.length; level++) {
-      levels[level] = new StoredQueue(store, table.key(island).u8(level).toBytes());
+      levels[level] = new PagedQueue(store, table.key(island).u8(level).toBytes());
     }
   }
 
   public void add(NameRequest request) {
+    changed = true;
     levels[request.turn().level()].add(request.toBytes());
   }
 
@@ -40,6 +42,7 @@ public final class TurnQueue {
   }
 
   public NameRequest take() {
+    changed = true;
     return NameRequest.read(new ByteReader(levels[nextLevel()].take()));
   }
 
@@ -47,7 +50,7 @@ public final class TurnQueue {
   public List<NameRequest> peek(long first, int limit) {
     List<NameRequest> requests = new ArrayList<>();
     long skipped = first;
-    for (StoredQueue level : levels) {
+    for (PagedQueue level : levels) {
       for (long i = skipped; i < level.size() && requests.size() < limit; i++) {
         requests.add(NameRequest.read(new ByteReader(level.get(i))));
       }
@@ -58,14 +61,24 @@ public final class TurnQueue {
 
   public long size() {
     long size = 0;
-    for (StoredQueue level : levels) {
+    for (PagedQueue level : levels) {
       size += level.size();
     }
     return size;
   }
 
+  /** Writes what is only in memory. */
+  public void flush() {
+    if (changed) {
+      changed = false;
+      for (PagedQueue level : levels) {
+        level.flush();
+      }
+    }
+  }
+
   public void clear() {
-    for (StoredQueue level : levels) {
+    for (PagedQueue level : levels) {
       level.clear();
     }
   }

@@ -1,0 +1,120 @@
+package interisland.base.store;
+
+import java.util.Arrays;
+
+/**
+ * The index entries of a stretch of an {@link IndexedLog}, written once. They lie in buckets by the
+ * top bits of their hashes, oldest first. Each group of eight buckets has a Bloom filter, which
+ * stays in memory once it has been read. The log's lock guards it.
+ *
+ * <p>An entry is the top 40 bits of a hash, and then its record's place within the stretch.
+ */
+final class IndexRun {
+  /** Eight runs of one tier make one of the next. */
+  static final int FAN_BITS = 3;
+
+  static final int FAN = 1 << FAN_BITS;
+  static final int PLACE_BITS = 24;
+  static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+
+  /** A filter's bits for each entry, by tier. The last tier has none, which bounds the memory. */
+  private static final int[] FILTER_BITS = {20, 20, 16, 8, 0};
+
+  static final int TIERS = FILTER_BITS.length;
+
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  final long first;
+  final long end;
+
+  private final Store store;
+  private final LogKeys keys;
+  private final int tier;
+  private final long number;
+  private final int bucketBits;
+  private long[][] filters = new long[0][];
+
+  IndexRun(Store store, LogKeys keys, int segmentBits, int tier, long number) {
+    this.store = store;
+    this.keys = keys;
+    this.tier = tier;
+    this.number = number;
+    first = number << (segmentBits + tier * FAN_BITS);
+    end = (number + 1) << (segmentBits + tier * FAN_BITS);
+    // A bucket is for 128 records, which is 2 KiB if each has two hashes.
+    bucketBits = Math.max(FAN_BITS, segmentBits - 7) + tier * FAN_BITS;
+  }
+
+  static boolean matches(long entry, long hash) {
+    return (entry ^ hash) >>> PLACE_BITS == 0;
+  }
+
+  int groups() {
+    return 1 << (bucketBits - FAN_BITS);
+  }
+
+  long[] bucket(int bucket) {
+    return Longs.read(store.get(keys.bucket(tier, number, bucket)));
+  }
+
+  int bucketOf(long hash) {
+    return (int) (hash >>> (Long.SIZE - bucketBits));
+  }
+
+  /** False only if no entry has this hash. */
+  boolean mayHave(long hash) {
+    if (FILTER_BITS[tier] == 0) {
+      return true;
+    }
+    if (filters.length == 0) {
+      filters = new long[groups()][];
+    }
+    int group = bucketOf(hash) / FAN;
+    long[] filter = filters[group];
+    if (filter == null) {
+      filter = Longs.read(store.get(keys.filter(tier, number, group)));
+      filters[group] = filter;
+    }
+    return filter.length > 0 && (bits(hash) & ~filter[word(hash, filter.length)]) == 0;
+  }
+
+  /** Writes all the entries of one group, which are given oldest first. */
+  void write(int group, Longs entries) {
+    long[] filter = new long[Math.ceilDiv(entries.size() * FILTER_BITS[tier], Long.SIZE)];
+    Longs[] buckets = new Longs[FAN];
+    Arrays.setAll(buckets, _ -> new Longs());
+    for (int i = 0; i < entries.size(); i++) {
+      long entry = entries.get(i);
+      buckets[bucketOf(entry) % FAN].add(entry);
+      if (filter.length > 0) {
+        filter[word(entry, filter.length)] |= bits(entry);
+      }
+    }
+    for (int i = 0; i < FAN; i++) {
+      putUnlessEmpty(
+          keys.bucket(tier, number, group * FAN + i), buckets[i].toBytes(0, buckets[i].size()));
+    }
+    putUnlessEmpty(keys.filter(tier, number, group), Longs.write(filter, 0, filter.length));
+  }
+
+  private void putUnlessEmpty(byte[] key, byte[] value) {
+    if (value.length > 0) {
+      store.put(key, value);
+    }
+  }
+
+  void delete() {
+    store.deletePrefix(keys.run(tier, number).toBytes());
+  }
+
+  private static int word(long hash, int words) {
+    return (int)
+        ((((hash >>> PLACE_BITS) * GOLDEN_RATIO) >>> Integer.SIZE) * words >>> Integer.SIZE);
+  }
+
+  /** Four bits of one word, so that a hash costs one cache miss. A shift uses six of its count. */
+  private static long bits(long hash) {
+    long low = hash >>> PLACE_BITS;
+    return 1L << low | 1L << (low >>> 6) | 1L << (low >>> 12) | 1L << (low >>> 18);
+  }
+}

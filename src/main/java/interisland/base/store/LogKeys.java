@@ -1,0 +1,60 @@
+package interisland.base.store;
+
+import interisland.base.codec.ByteWriter;
+
+/**
+ * The keys of one {@link IndexedLog}, which are part of the disk format. Rows that change are in
+ * its table. Those that are written once are in the {@linkplain Keyspace#FILED filed} table of the
+ * same number.
+ */
+record LogKeys(Keyspace keyspace, int table) {
+  /** The number of records ever added, and those after the last full page. */
+  byte[] end() {
+    return changing(0).toBytes();
+  }
+
+  /** A bit for each removed record of a page. */
+  byte[] removed(long page) {
+    return changing(1).u64(page).toBytes();
+  }
+
+  /** Followed by a segment's number: how many of its records are left. */
+  ByteWriter live() {
+    return changing(2);
+  }
+
+  /** For each tier of the index, its finished runs and the steps done of the next. */
+  byte[] merges() {
+    return changing(3).toBytes();
+  }
+
+  /** Followed by a count: some index entries of the newest segment. */
+  ByteWriter newest() {
+    return changing(4);
+  }
+
+  byte[] records(long page) {
+    return filed(0).u64(page).toBytes();
+  }
+
+  /** The start of all keys of one run of the index. */
+  ByteWriter run(int tier, long run) {
+    return filed(1 + tier).u64(run);
+  }
+
+  byte[] bucket(int tier, long run, int bucket) {
+    return run(tier, run).u8(0).u32(bucket).toBytes();
+  }
+
+  byte[] filter(int tier, long run, int group) {
+    return run(tier, run).u8(1).u32(group).toBytes();
+  }
+
+  private ByteWriter changing(int kind) {
+    return keyspace.key(table).u8(kind);
+  }
+
+  private ByteWriter filed(int kind) {
+    return keyspace.key(Keyspace.FILED + table).u8(kind);
+  }
+}

@@ -1,0 +1,153 @@
+package interisland.base.store;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of an {@link IndexedLog}, 64 to a page. A full page is written once. Removing a
+ * record sets a bit, and the page is deleted with its last record. The log's lock guards it.
+ */
+final class LogPages {
+  private static final int PAGE_RECORDS = Long.SIZE;
+  private static final int CACHED_PAGES = 128;
+  private static final int MAX_UNSAVED_MASKS = 4096;
+  private static final long ALL = -1;
+  private static final byte[] BLANK = {};
+
+  private static final class Leaf {
+    final List<byte[]> records;
+    long removed;
+
+    Leaf(List<byte[]> records, long removed) {
+      this.records = records;
+      this.removed = removed;
+    }
+  }
+
+  private final Store store;
+  private final LogKeys keys;
+  private final SequencedMap<Long, Leaf> cached = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Long, Long> unsavedMasks = new HashMap<>();
+
+  /** The records after the last full page. A removed one is blank. */
+  private List<byte[]> open = new ArrayList<>();
+
+  private boolean openChanged;
+  private long end;
+
+  LogPages(Store store, LogKeys keys) {
+    this.store = store;
+    this.keys = keys;
+    byte[] row = store.get(keys.end());
+    if (row != null) {
+      ByteReader in = new ByteReader(row);
+      end = in.varint();
+      open = Items.read(in);
+    }
+  }
+
+  long end() {
+    return end;
+  }
+
+  void add(byte[] record) {
+    openChanged = true;
+    open.add(record);
+    if (++end % PAGE_RECORDS == 0) {
+      long page = end / PAGE_RECORDS - 1;
+      store.put(keys.records(page), Items.write(new ByteWriter(4096), open));
+      cache(page, new Leaf(open, blanks(open)));
+      open = new ArrayList<>(PAGE_RECORDS);
+    }
+  }
+
+  /** Null if it was removed. */
+  byte @Nullable [] get(long place) {
+    int slot = (int) (place % PAGE_RECORDS);
+    if (isOpen(place)) {
+      return open.get(slot).length == 0 ? null : open.get(slot);
+    }
+    Leaf leaf = leaf(place / PAGE_RECORDS);
+    return (leaf.removed >>> slot & 1) != 0 ? null : leaf.records.get(slot);
+  }
+
+  void remove(long place) {
+    int slot = (int) (place % PAGE_RECORDS);
+    if (isOpen(place)) {
+      open.set(slot, BLANK);
+      openChanged = true;
+      return;
+    }
+    long page = place / PAGE_RECORDS;
+    Leaf leaf = leaf(page);
+    leaf.removed |= 1L << slot;
+    if (leaf.removed == ALL) {
+      unsavedMasks.remove(page);
+      store.delete(keys.records(page));
+      store.delete(keys.removed(page));
+    } else if (unsavedMasks.put(page, leaf.removed) == null
+        && unsavedMasks.size() > MAX_UNSAVED_MASKS) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (openChanged) {
+      store.put(keys.end(), Items.write(new ByteWriter().varint(end), open));
+      openChanged = false;
+    }
+    unsavedMasks.forEach(
+        (page, mask) ->
+            store.put(keys.removed(page), new ByteWriter(Long.BYTES).u64(mask).finish()));
+    unsavedMasks.clear();
+  }
+
+  private boolean isOpen(long place) {
+    return place / PAGE_RECORDS == end / PAGE_RECORDS;
+  }
+
+  private Leaf leaf(long page) {
+    Leaf leaf = cached.get(page);
+    if (leaf == null) {
+      leaf = load(page);
+      cache(page, leaf);
+    }
+    return leaf;
+  }
+
+  private Leaf load(long page) {
+    byte[] row = store.get(keys.records(page));
+    if (row == null) {
+      return new Leaf(List.of(), ALL);
+    }
+    List<byte[]> records = Items.read(new ByteReader(row));
+    Long unsaved = unsavedMasks.get(page);
+    if (unsaved != null) {
+      return new Leaf(records, unsaved);
+    }
+    byte[] mask = store.get(keys.removed(page));
+    return new Leaf(records, mask == null ? blanks(records) : new ByteReader(mask).u64());
+  }
+
+  private static long blanks(List<byte[]> records) {
+    long mask = 0;
+    for (int slot = 0; slot < PAGE_RECORDS; slot++) {
+      mask |= records.get(slot).length == 0 ? 1L << slot : 0;
+    }
+    return mask;
+  }
+
+  private void cache(long page, Leaf leaf) {
+    cached.put(page, leaf);
+    if (cached.size() > CACHED_PAGES) {
+      cached.pollFirstEntry();
+    }
+  }
+}
