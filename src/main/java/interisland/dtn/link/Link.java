@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,7 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Moves packets between one party's custody and its neighbours'. Every node of the party receives;
@@ -64,6 +66,11 @@ public final class Link {
   private static final long POLL_MS = 100;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
 
+  /** A silent neighbour with nothing due rests this long for each one that is silent. */
+  private static final long REST_A_SILENT_MS = 5;
+
+  private static final long MAX_SILENT_REST_MS = 15_000;
+
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
@@ -71,6 +78,9 @@ public final class Link {
    * Multicast packets sorted again in one step: about 700 kB, which may become 64 times as much.
    */
   private static final int MAX_ASTRAY = 512;
+
+  /** Idle neighbours that are tidied in turn, each time. */
+  private static final int TIDIED_IN_TURN = 64;
 
   /** Symbols that all large spans hold together: about 180 MB. */
   private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
@@ -82,8 +92,14 @@ public final class Link {
   private final Outages outages;
   private final Backlog backlog;
   private final BundleFraming envelopes;
-  private final Map<String, Neighbour> neighbours = new TreeMap<>();
-  private final Map<String, Neighbour> active = new TreeMap<>();
+  private final NavigableMap<String, Neighbour> neighbours = new TreeMap<>();
+
+  /**
+   * The neighbours that were visited or heard since the last {@link #tidy}, or hold much memory.
+   */
+  private final Set<Neighbour> untidy = new LinkedHashSet<>();
+
+  private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -91,6 +107,7 @@ public final class Link {
   private Topology topology;
   private Progress progress = Progress.none();
   private List<String> reportedSilent = List.of();
+  private String lastTidied = "";
   private boolean leading;
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
@@ -118,7 +135,7 @@ public final class Link {
                 neighbour.timing = new Timing(next, neighbour.name, node.clock());
                 neighbour.sender.planChanged();
               }
-              tickIn(0);
+              activateAll();
             });
   }
 
@@ -142,9 +159,8 @@ public final class Link {
                   .forEach(
                       (lane, held) ->
                           held.runs().forEach(run -> backlog.offer(lane, run.from(), run.to())));
-              active.putAll(neighbours);
               leadsQueued.decrementAndGet();
-              tickIn(0);
+              activateAll();
             });
   }
 
@@ -201,6 +217,11 @@ public final class Link {
     return backlog.count(lane);
   }
 
+  /** See {@link Notices#isOutOfReach}. Any thread may call. */
+  public boolean isOutOfReach(String neighbour) {
+    return backlog.hold(neighbour) == Backlog.Hold.INVITED;
+  }
+
   /** The links, ours or further on, that are known to have failed. Any thread may call. */
   public Set<Leg> failedLinks() {
     return outages.failed();
@@ -229,6 +250,7 @@ public final class Link {
       return Optional.empty();
     }
     Neighbour neighbour = neighbour(opened.neighbour());
+    untidy.add(neighbour);
     try {
       neighbour.receive(opened.frame(), opened.tag(), datagram.length, now);
     } catch (MalformedException e) {
@@ -280,13 +302,25 @@ public final class Link {
     return topology.routes().plan().isOneWay(leg, node.clock().now());
   }
 
+  /** Has the neighbour visited within so much real time. */
   private void activate(Neighbour neighbour, long withinMs) {
-    active.put(neighbour.name, neighbour);
+    agenda.visitBy(neighbour.name, realMs() + withinMs);
     tickIn(withinMs);
+  }
+
+  private void activateAll() {
+    neighbours.values().stream().filter(Neighbour::hasWork).forEach(each -> activate(each, 0));
+    tickIn(0);
+  }
+
+  private long realMs() {
+    return node.loop().nanos() / 1_000_000;
   }
 
   private static boolean isData(Frame frame) {
     return frame instanceof Frame.Source
+        || frame instanceof Frame.Lone
+        || frame instanceof Frame.Once
         || frame instanceof Frame.Repair
         || frame instanceof Frame.Spare;
   }
@@ -321,7 +355,7 @@ public final class Link {
 
   /** Ticks are at least a millisecond apart, and only the earliest one asked for takes place. */
   private void tickIn(long delayMs) {
-    long now = node.loop().nanos() / 1_000_000;
+    long now = realMs();
     long at = Math.max(now + delayMs, Math.min(now, tickedAt) + 1);
     if (leading && at < tickAt) {
       tickAt = at;
@@ -345,38 +379,64 @@ public final class Link {
     long now = node.clock().now();
     long step = steps.forward(now);
     if (step > 0) {
-      active.values().forEach(neighbour -> neighbour.sender.clockStepped(step));
+      neighbours.values().forEach(neighbour -> neighbour.sender.clockStepped(step));
+      activateAll();
     }
-    Map<String, List<CustodyQueue>> lanes = backlog.assign(now);
-    lanes.keySet().forEach(name -> active.put(name, neighbour(name)));
-    outages.due().forEach(name -> active.put(name, neighbour(name)));
+    long real = realMs();
+    backlog.assign(now).forEach(name -> agenda.visitBy(name, real));
+    outages.due().forEach(name -> agenda.visitBy(name, real));
     Deque<Neighbour> turns = new ArrayDeque<>();
-    for (Neighbour neighbour : active.values()) {
-      List<CustodyQueue> waiting = lanes.getOrDefault(neighbour.name, new ArrayList<>());
-      if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
-        neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
-      }
-      if (topology.knows(neighbour.name)) {
+    for (String name : agenda.takeDue(real, MAX_BURST)) {
+      Neighbour neighbour = neighbour(name);
+      if (prepare(neighbour, now)) {
         turns.add(neighbour);
-      } else if (!waiting.isEmpty()) {
-        envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
+      } else {
+        planVisit(neighbour, real, POLL_MS);
       }
     }
-    long pause = POLL_MS;
-    int sent = 0;
-    while (!turns.isEmpty() && sent < MAX_BURST) {
+    for (int sent = 0; !turns.isEmpty() && sent < MAX_BURST; ) {
       Neighbour neighbour = turns.remove();
       long wait = sendOne(neighbour, now);
       if (wait == 0) {
         sent++;
         turns.add(neighbour);
+      } else {
+        planVisit(neighbour, real, wait);
       }
-      pause = Math.min(pause, wait == 0 ? BUSY_POLL_MS : wait);
     }
-    active.values().removeIf(neighbour -> !neighbour.hasWork());
+    turns.forEach(neighbour -> planVisit(neighbour, real, 1));
     // A packet or a datagram wakes an idle link at once, and tidy() looks for anything else.
-    if (!active.isEmpty() || !backlog.isEmpty()) {
-      tickIn(turns.isEmpty() ? pause : 1);
+    if (backlog.hasUnassigned()) {
+      tickIn(0);
+    } else if (agenda.nextAt() != Long.MAX_VALUE) {
+      tickIn(Math.max(0, agenda.nextAt() - realMs()));
+    }
+  }
+
+  /** Returns whether anything can be sent to the neighbour. */
+  private boolean prepare(Neighbour neighbour, long now) {
+    untidy.add(neighbour);
+    List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
+    if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
+      neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
+    }
+    boolean known = topology.knows(neighbour.name);
+    if (!known && !waiting.isEmpty()) {
+      envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
+    }
+    return known;
+  }
+
+  /** However many neighbours are silent, together they get about 200 visits a second. */
+  private void planVisit(Neighbour neighbour, long real, long waitMs) {
+    if (neighbour.hasWork()) {
+      boolean rests =
+          waitMs >= POLL_MS
+              && neighbour.sender.isSilent()
+              && !neighbour.wasHeardSince(node.clock().now() - MAX_SILENT_REST_MS);
+      long restMs =
+          rests ? Math.min(MAX_SILENT_REST_MS, REST_A_SILENT_MS * backlog.silentCount()) : 0;
+      agenda.visitBy(neighbour.name, real + Math.max(waitMs, restMs));
     }
   }
 
@@ -394,8 +454,8 @@ public final class Link {
     }
     Frame frame = neighbour.next(window, now, node.wire().spareShare());
     if (frame == null) {
-      double spareIn = neighbour.sender.spareWaitMs(window, neighbour.timing);
-      return pollMs(Math.min(spareIn, neighbour.receiver.waitMs(now)));
+      double repairIn = neighbour.sender.waitMs(window, neighbour.timing);
+      return pollMs(Math.min(repairIn, neighbour.receiver.waitMs(now)));
     }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
       pacer.sent(window, datagram.length);
@@ -439,19 +499,22 @@ public final class Link {
     long now = node.clock().now();
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
-    neighbours
-        .values()
-        .forEach(
-            neighbour ->
-                neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS)));
-    active.values().forEach(neighbour -> neighbour.sender.closeFlight());
+    for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
+      lastTidied =
+          Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
+      untidy.add(neighbour(lastTidied));
+    }
+    for (Neighbour neighbour : untidy) {
+      neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
+      neighbour.sender.closeFlight();
+      watchLoss(neighbour);
+    }
+    untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
-    neighbours.values().forEach(this::watchLoss);
     if (leading) {
       reportProgress();
-      if (tickAt == Long.MAX_VALUE) {
-        tickIn(0);
-      }
+      backlog.retryUnrouted();
+      tickIn(0);
     }
   }
 
@@ -469,11 +532,7 @@ public final class Link {
   }
 
   private void shareMemory() {
-    List<Span> large =
-        neighbours.values().stream()
-            .flatMap(each -> Stream.concat(each.sender.spans(), each.receiver.spans()))
-            .filter(span -> span.size() >= Encoder.MAX_WINDOW)
-            .toList();
+    List<Span> large = untidy.stream().flatMap(Neighbour::largeSpans).toList();
     large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
   }
 

@@ -24,6 +24,9 @@ final class StreamLeader {
   private static final long MAX_ACK_PAUSE_MS = 60_000;
   private static final long REMINDER_REAL_MS = 500;
 
+  /** With many islands, the timers are looked at a millisecond less often for each, up to this. */
+  private static final long MAX_REMINDER_REAL_MS = 1800;
+
   /** Reminders last as long as the streams that they watch, which an epoch replaces. */
   private record Watch(List<PeerStreams.Streams> streams, List<RetransmitTimer> reminders) {}
 
@@ -66,7 +69,8 @@ final class StreamLeader {
   void lead() {
     deliveries.lead();
     acks.lead();
-    if (replica.loop().nanos() - remindedAt >= REMINDER_REAL_MS * 1_000_000) {
+    if (replica.loop().nanos() - remindedAt
+        >= Math.max(REMINDER_REAL_MS, Math.min(MAX_REMINDER_REAL_MS, watches.size())) * 1_000_000) {
       remindedAt = replica.loop().nanos();
       resends.lead();
     }
@@ -77,9 +81,7 @@ final class StreamLeader {
   }
 
   private @Nullable TransportCommand delivery() {
-    return correspondents.busy().stream().anyMatch(PeerStreams::hasMessage)
-        ? new TransportCommand.Deliver()
-        : null;
+    return correspondents.withMessage().isEmpty() ? null : new TransportCommand.Deliver();
   }
 
   /** An acknowledgement is written only when it can leave, so none queues behind an older one. */
@@ -87,7 +89,7 @@ final class StreamLeader {
     long now = replica.clock().now();
     long least = replica.clock().during(ACK_REAL_MS);
     List<String> due = new ArrayList<>();
-    for (PeerStreams them : correspondents.busy()) {
+    for (PeerStreams them : correspondents.owedAck()) {
       long wait = nextAckAt.getOrDefault(them.island, now) - now;
       if (correspondents.needsAck(them)
           && (wait <= 0 || wait > least + MAX_ACK_PAUSE_MS)
@@ -106,13 +108,13 @@ final class StreamLeader {
   private @Nullable TransportCommand resend() {
     long step = steps.forward(replica.clock().now());
     if (step > 0) {
-      for (PeerStreams them : correspondents.busy()) {
+      for (PeerStreams them : correspondents.awaited()) {
         reminders(them).forEach(reminder -> reminder.clockStepped(them, step));
       }
     }
     AckForecast outlook =
         new AckForecast(topology.get().routes(), custody.silent(), link.failedLinks());
-    for (PeerStreams them : correspondents.busy()) {
+    for (PeerStreams them : correspondents.awaited()) {
       long lateMs = link.lateMs(them.island);
       for (RetransmitTimer reminder : reminders(them)) {
         reminder.setLate(lateMs);

@@ -1,6 +1,5 @@
 package interisland.node.config;
 
-import interisland.base.codec.Sha256;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
@@ -8,7 +7,6 @@ import interisland.base.health.Conditions;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,7 +106,8 @@ public final class ConfigWatch {
             gateway -> {
               values.put("dns", gateway.dns());
               values.put("peer", gateway.peer());
-              values.put("http_tls", tlsFiles(config).map(ConfigWatch::contents).toList());
+              values.put("dns_tls", gateway.dnsTls());
+              values.put("http_tls", gateway.httpTls().isPresent());
               values.put("workers", gateway.workers());
               values.put("xdp_interface", gateway.xdpInterface());
             });
@@ -118,14 +117,6 @@ public final class ConfigWatch {
   private static Stream<Path> tlsFiles(NodeConfig config) {
     return config.gateway().flatMap(GatewayConfig::httpTls).stream()
         .flatMap(tls -> Stream.of(tls.certificate(), tls.key()));
-  }
-
-  private static Object contents(Path file) {
-    try {
-      return ByteBuffer.wrap(Sha256.of(Files.readAllBytes(file)));
-    } catch (IOException missing) {
-      return "missing";
-    }
   }
 
   /** The change time also moves when a file is replaced, or its mode is put right. */

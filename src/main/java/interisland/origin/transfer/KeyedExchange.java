@@ -12,6 +12,7 @@ import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
 import interisland.origin.update.Updater;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Clock;
 import java.util.List;
@@ -20,9 +21,11 @@ import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Flags;
@@ -50,6 +53,7 @@ public final class KeyedExchange implements SignedRequests {
   }
 
   private final Access access;
+  private final BiPredicate<InetAddress, Name> needsNoKey;
   private final Updates updater;
   private final Transfers transfers;
   private final Notifications notifications;
@@ -64,10 +68,12 @@ public final class KeyedExchange implements SignedRequests {
   /**
    * Makes the exchange.
    *
+   * @param needsNoKey whether an address may transfer a zone without TSIG
    * @param clock real time, which clients' signatures carry
    */
   public KeyedExchange(
       Access access,
+      BiPredicate<InetAddress, Name> needsNoKey,
       Updates updater,
       Transfers transfers,
       Notifications notifications,
@@ -77,6 +83,7 @@ public final class KeyedExchange implements SignedRequests {
     this.random = random;
     this.notifications = notifications;
     this.access = access;
+    this.needsNoKey = needsNoKey;
     this.updater = updater;
     this.transfers = transfers;
     this.loop = loop;
@@ -106,11 +113,12 @@ public final class KeyedExchange implements SignedRequests {
     }
     Message message = envelope.message();
     if (message.getTSIG() == null) {
-      return serve(new KeyedRequest(message, null, now, () -> {}), work);
+      KeyedRequest unsigned = new KeyedRequest(message, null, needsNoKey, now, () -> {});
+      return unsigned.isOpenTransfer() ? admit(bytes, null, later, work) : serve(unsigned, work);
     }
     Signer signer = new Signer(envelope, bytes, name -> key(name, message), clock);
     if (signer.error != Rcode.NOERROR) {
-      return new KeyedRequest(message, signer, now, () -> {})
+      return new KeyedRequest(message, signer, needsNoKey, now, () -> {})
           .reply(signer.error == Rcode.FORMERR ? Rcode.FORMERR : Rcode.NOTAUTH);
     }
     now.keyShown();
@@ -120,10 +128,11 @@ public final class KeyedExchange implements SignedRequests {
   /** The charge ends with the first reply, since the transport answers for what is unsent. */
   private CompletableFuture<?> admit(
       byte[] bytes,
-      Signer signer,
+      @Nullable Signer signer,
       Replies replies,
       Function<KeyedRequest, CompletableFuture<?>> work) {
-    if (busyBytes.get() > MAX_BUSY_BYTES) {
+    // A datagram's address may be forged, so requests without a key leave most of the room free.
+    if (busyBytes.get() > (signer == null ? MAX_BUSY_BYTES / 4 : MAX_BUSY_BYTES)) {
       // A datagram may be the repeat of an update that is applied, which REFUSED would deny.
       boolean inDoubt = !replies.overTcp() && opcode(bytes) == Opcode.UPDATE;
       return replies.send(bareReply(bytes, inDoubt ? Rcode.SERVFAIL : Rcode.REFUSED));
@@ -140,7 +149,7 @@ public final class KeyedExchange implements SignedRequests {
                 release.run();
                 return replies.send(bareReply(bytes, Rcode.FORMERR));
               }
-              return serve(new KeyedRequest(message, signer, replies, release), work);
+              return serve(new KeyedRequest(message, signer, needsNoKey, replies, release), work);
             },
             loop)
         .thenCompose(done -> done)

@@ -12,12 +12,14 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Signs over the suffixes that this island holds and an authority has offered to another. */
@@ -77,7 +79,10 @@ record Giving(Context context, Registry registry) {
     Predicate<Name> goes = goesWith(suffix);
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
     SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
-    serials.removed().stream().filter(goes).forEach(apex -> promises.put(apex, null));
+    // A local zone may go on from the serials of one that was published at its apex.
+    Stream.concat(serials.removed().stream(), context.suffixes().local().all())
+        .filter(goes)
+        .forEach(apex -> promises.put(apex, null));
     for (Zone zone : currentZones(goes)) {
       promises.put(
           zone.apex(),
@@ -118,7 +123,13 @@ record Giving(Context context, Registry registry) {
    */
   private boolean cutsZone(Name suffix, boolean alone) {
     Deeds deeds = registry.topology().deeds();
-    Zone above = context.editor().snapshot().enclosing(suffix);
+    Zones zones = context.editor().snapshot();
+    Zone above = zones.enclosing(suffix);
+    while (above != null
+        && context.suffixes().local().has(above.apex())
+        && !above.apex().isRoot()) {
+      above = zones.enclosing(above.apex().parent());
+    }
     return above != null
         && above.whole()
         && isCurrent(above)
@@ -127,8 +138,7 @@ record Giving(Context context, Registry registry) {
   }
 
   private boolean isCurrent(Zone zone) {
-    return zone.info().origin().equals(context.island())
-        && !context.suffixes().isOutdated(zone.apex());
+    return context.isHeldByDeed(zone) && !context.suffixes().isOutdated(zone.apex());
   }
 
   private List<Zone> currentZones(Predicate<Name> goes) {

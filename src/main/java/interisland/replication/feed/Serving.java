@@ -233,6 +233,9 @@ final class Serving {
 
   void acknowledge(Feed feed, FeedSubscriber subscriber, Control.Acknowledge acknowledge) {
     context.spendOnZones(acknowledge.zones().size());
+    if (!acknowledge.zones().isEmpty()) {
+      subscriber.state.behindSince = 0;
+    }
     for (Control.Progress progress : acknowledge.zones()) {
       Cursor cursor = subscriber.cursors.get(progress.id());
       if (cursor != null && !cursor.forked()) {
@@ -266,6 +269,15 @@ final class Serving {
     subscriber.state.generation = feed.nextNumber();
   }
 
+  /** See {@link FeedCommand.SendKept}. */
+  void sendKept(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
+    byte[] message = context.transport().keptBody(send.message());
+    if (message == null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the message is no longer kept");
+    }
+    send(feed, send.with(message), others);
+  }
+
   /** Posts a message that the leader wrote, unless a session has moved since it was planned. */
   void send(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
     SortedMap<String, Long> generations = new TreeMap<>(others);
@@ -279,13 +291,19 @@ final class Serving {
           }
           subscribers.add(subscriber);
         });
+    List<FeedSubscriber> inOrder = new ArrayList<>(subscribers);
+    if (BareHeartbeat.canBe(send)) {
+      inOrder.removeIf(each -> BareHeartbeat.send(context, feed, each, send, dating(each, send)));
+    }
     byte[] message = send.message();
-    for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
+    for (int start = 0;
+        start < message.length && !inOrder.isEmpty();
+        start += FeedEnvelope.MAX_BODY_BYTES) {
       int end = Math.min(message.length, start + FeedEnvelope.MAX_BODY_BYTES);
       byte[] body = Arrays.copyOfRange(message, start, end);
       int checksum = Trail.checksum(body);
       SortedMap<String, byte[]> heads = new TreeMap<>();
-      for (FeedSubscriber each : subscribers) {
+      for (FeedSubscriber each : inOrder) {
         FeedEnvelope head =
             new FeedEnvelope(
                 feed.origin,
@@ -294,6 +312,7 @@ final class Serving {
                 end < message.length,
                 extendTrail(each, send, checksum),
                 start == 0 ? dating(each, send) : null,
+                false,
                 new byte[0]);
         heads.put(each.island, head.encode());
         each.state.messagesSent[send.lane().index]++;
@@ -385,6 +404,9 @@ final class Serving {
       }
       if (cursor.spot().owesCopy() || sent < head) {
         subscriber.due.add(id);
+      }
+      if (subscriber.state.behindSince == 0 && cursor.behindFrom() < head) {
+        subscriber.state.behindSince = context.replica().time();
       }
       copyOwed |= cursor.spot().owesCopy();
       floor = Math.min(floor, cursor.keptFrom());
