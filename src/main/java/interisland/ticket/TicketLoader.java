@@ -2,7 +2,7 @@ package interisland.ticket;
 
 import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.dtn.link.Arrival;
+import interisland.replication.partial.ask.Arrival;
 
 /**
  * Fills the empty logs and queues of a store whose tickets are already counted, before any log

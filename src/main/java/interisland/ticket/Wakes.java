@@ -5,7 +5,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.store.PagedQueue;
 import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.dtn.link.Arrival;
+import interisland.replication.partial.ask.Arrival;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.dtn.link.Arrival;
+import interisland.replication.partial.ask.Arrival;
 import interisland.ticket.TicketLoader;
 import java.nio.ByteBuffer;
 import java.util.List;
