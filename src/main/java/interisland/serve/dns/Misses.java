@@ -8,11 +8,8 @@ import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.zone.lookup.Query;
 import java.net.InetAddress;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * only a miss that needs the log costs more than a lookup. Any thread may call.
  */
 final class Misses {
-  static final int MAX_WAITING = 16_384;
-  static final int MAX_WAITING_PER_ADDRESS = 2048;
 
   private final TicketIssuer desk;
   private final Views views;
@@ -29,8 +24,7 @@ final class Misses {
   private final Loop loop;
   private final QueryProcessor late;
   private final Floods floods;
-  private final AtomicInteger waiting = new AtomicInteger();
-  private final Map<Host, Integer> waitingByAddress = new ConcurrentHashMap<>();
+  private final WaitingMisses waiting = new WaitingMisses();
 
   /** The respondent is its own, for the replies that had to wait. */
   Misses(TicketIssuer desk, Views views, MissionClock clock, Loop loop, QueryProcessor late) {
@@ -46,12 +40,12 @@ final class Misses {
   @Nullable CompletableFuture<byte[]> answer(
       Query query, InetAddress client, QueryProcessor caller) {
     Host host = Host.of(client);
-    if (!floods.admits(host, loop.nanos())) {
+    long now = loop.nanos();
+    if (!floods.admits(host, now)) {
       caller.noTicket(query, "this address misses too fast; ask again more slowly");
       return null;
     }
-    if (waiting.get() >= MAX_WAITING
-        || waitingByAddress.getOrDefault(host, 0) >= MAX_WAITING_PER_ADDRESS) {
+    if (!waiting.hasRoom(host, now)) {
       caller.overloaded(query);
       return null;
     }
@@ -66,9 +60,9 @@ final class Misses {
 
   private CompletableFuture<byte[]> await(
       CompletableFuture<TicketIssuer.Pending> ticket, Query query, Host client) {
-    count(client, 1);
+    waiting.began(client);
     return ticket
-        .whenComplete((_, _) -> count(client, -1))
+        .whenComplete((_, _) -> waiting.ended(client, loop.nanos()))
         .thenCompose(
             pending ->
                 pending.spent()
@@ -96,10 +90,5 @@ final class Misses {
       reply.run();
       return late.take();
     }
-  }
-
-  private void count(Host client, int change) {
-    waiting.addAndGet(change);
-    waitingByAddress.merge(client, change, (a, b) -> a + b == 0 ? null : a + b);
   }
 }

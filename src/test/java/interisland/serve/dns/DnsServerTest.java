@@ -160,7 +160,7 @@ class DnsServerTest {
     try (SocketIsland island = new SocketIsland(1);
         DatagramSocket socket = DnsClient.udp(island.nodes.getFirst().address())) {
       island.ticket = new CompletableFuture<>();
-      for (int i = 0; i < Misses.MAX_WAITING_PER_ADDRESS; i++) {
+      for (int i = 0; i < WaitingMisses.BURST; i++) {
         send(socket, MISS);
         send(socket, SOA);
         assertThat(serial(receive(socket))).isEqualTo(1);
