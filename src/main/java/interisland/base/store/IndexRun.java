@@ -23,6 +23,7 @@ final class IndexRun {
   static final int TIERS = FILTER_BITS.length;
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+  private static final long MIXER = 0xbf58476d1ce4e5b9L;
 
   final long first;
   final long end;
@@ -75,19 +76,23 @@ final class IndexRun {
       filter = Longs.read(store.get(keys.filter(tier, number, group)));
       filters[group] = filter;
     }
-    return filter.length > 0 && (bits(hash) & ~filter[word(hash, filter.length)]) == 0;
+    int at = place(hash, filter.length);
+    return filter.length > 0
+        && ((bits(hash, 0) & ~filter[at]) | (bits(hash, 1) & ~filter[at + 1])) == 0;
   }
 
   /** Writes all the entries of one group, which are given oldest first. */
   void write(int group, Longs entries) {
-    long[] filter = new long[Math.ceilDiv(entries.size() * FILTER_BITS[tier], Long.SIZE)];
+    long[] filter = new long[2 * Math.ceilDiv(entries.size() * FILTER_BITS[tier], 2 * Long.SIZE)];
     Longs[] buckets = new Longs[FAN];
     Arrays.setAll(buckets, _ -> new Longs());
     for (int i = 0; i < entries.size(); i++) {
       long entry = entries.get(i);
       buckets[bucketOf(entry) % FAN].add(entry);
       if (filter.length > 0) {
-        filter[word(entry, filter.length)] |= bits(entry);
+        int at = place(entry, filter.length);
+        filter[at] |= bits(entry, 0);
+        filter[at + 1] |= bits(entry, 1);
       }
     }
     for (int i = 0; i < FAN; i++) {
@@ -107,14 +112,15 @@ final class IndexRun {
     store.deletePrefix(keys.run(tier, number).toBytes());
   }
 
-  private static int word(long hash, int words) {
-    return (int)
-        ((((hash >>> PLACE_BITS) * GOLDEN_RATIO) >>> Integer.SIZE) * words >>> Integer.SIZE);
+  /** The first of a hash's two words in a filter. They are neighbours, to cost one cache miss. */
+  private static int place(long hash, int words) {
+    long even = ((hash >>> PLACE_BITS) * GOLDEN_RATIO) >>> Integer.SIZE;
+    return (int) ((even * words) >>> Integer.SIZE) & ~1;
   }
 
-  /** Four bits of one word, so that a hash costs one cache miss. A shift uses six of its count. */
-  private static long bits(long hash) {
-    long low = hash >>> PLACE_BITS;
-    return 1L << low | 1L << (low >>> 6) | 1L << (low >>> 12) | 1L << (low >>> 18);
+  /** Three bits for each of those words. A shift uses six bits of its count. */
+  private static long bits(long hash, int word) {
+    long mixed = ((hash >>> PLACE_BITS) * MIXER) >>> (28 + 18 * word);
+    return 1L << mixed | 1L << (mixed >>> 6) | 1L << (mixed >>> 12);
   }
 }
