@@ -15,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,11 +51,11 @@ class TicketsStepTest {
         }
       }
     }
+    // The sample's last ticket was issued after its backups.
     List<String> shown =
-        Pattern.compile("\\b[0-9a-f]{32}\\b")
-            .matcher(RichSample.promised().toString())
-            .results()
-            .map(found -> found.group())
+        RichSample.promised().findParents("ticket").stream()
+            .filter(each -> !each.get("name").asString().equals("log.library.earth."))
+            .map(each -> each.get("ticket").asString())
             .toList();
     assertThat(shown).isNotEmpty();
     assertThat(ids).containsAll(shown);
