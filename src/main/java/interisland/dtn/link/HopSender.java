@@ -1,5 +1,4 @@
 package interisland.dtn.link;
-import java.util.stream.Collectors;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -212,7 +212,11 @@ final class HopSender implements OutboundSession.Outcomes {
     if (leave == Budget.Leave.ALL) {
       capped = List.of();
     } else {
-      capped = Stream.concat(capped.stream(), lanes.stream()).filter(lane -> !leave.admits(lane)).distinct().toList();
+      capped =
+          Stream.concat(capped.stream(), lanes.stream())
+              .filter(lane -> !leave.admits(lane))
+              .distinct()
+              .toList();
       lanes.removeAll(capped);
     }
   }
@@ -244,7 +248,9 @@ final class HopSender implements OutboundSession.Outcomes {
     schedule.passTime(window, now, timing.clock().speed());
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
-    if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), cappedProbePause(window, now))) {
+    if (silent
+        && Math.abs(now - probedAt)
+            >= Math.max(probePause(window, timing), cappedProbePause(window, now))) {
       probedAt = now;
       return hold(timing, now) == Backlog.Hold.INVITED
           ? new Frame.Invitation()
@@ -608,7 +614,9 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Under a cap, pauses double until probes take only their share of it. */
   private long cappedProbePause(Window window, long now) {
     return window.isCapped()
-        ? Math.min(now - silentSince, DAY_MS * PROBE_BYTES * PROBE_SHARE_OF_A_CAP / window.maxBytesPerDay())
+        ? Math.min(
+            now - silentSince,
+            DAY_MS * PROBE_BYTES * PROBE_SHARE_OF_A_CAP / window.maxBytesPerDay())
         : 0;
   }
 

@@ -150,8 +150,8 @@ public final class Link {
         .execute(
             () -> {
               leading = true;
- budgets.clear();
- spent.clear();
+              budgets.clear();
+              spent.clear();
               progress = Progress.none();
               reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
@@ -573,7 +573,13 @@ public final class Link {
     if (waiting.isEmpty() || !topology.knows(neighbour.name)) {
       node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
     } else {
-      node.alarms().raise(AlarmKind.LINK_CAPPED, neighbour.name, "max_bytes_per_day holds back " + waiting + ". They leave as earlier traffic becomes a day old");
+      node.alarms()
+          .raise(
+              AlarmKind.LINK_CAPPED,
+              neighbour.name,
+              "max_bytes_per_day holds back "
+                  + waiting
+                  + ". They leave as earlier traffic becomes a day old");
     }
   }
 
@@ -612,8 +618,8 @@ public final class Link {
             progress.released(),
             astray,
             astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
- spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
- spent.clear();
+            spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
+    spent.clear();
     if (!all.isEmpty()) {
       reportedSilent = silent;
       progress = Progress.none();

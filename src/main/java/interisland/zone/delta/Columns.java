@@ -11,6 +11,7 @@ final class Columns {
   private static final int LARGE_LEVEL = 9;
   private static final int LARGE_BYTES = 1 << 20;
   private static final int WORTH_COMPRESSING = 24;
+  private static final int WORTH_PROBING = 64 << 10;
 
   private final ByteWriter[] streams = new ByteWriter[Column.COUNT];
 
@@ -56,13 +57,21 @@ final class Columns {
     return PackedColumns.pack(fields(), Columns::compress, true);
   }
 
-  byte[][] fields() {
-    return Arrays.stream(streams).map(ByteWriter::toBytes).toArray(byte[][]::new);
+  /** Where record data is mostly keys and signatures, a long search gains under 1%. */
+  private static byte[] compress(Column column, byte[] plain) {
+    if (plain.length < WORTH_COMPRESSING) {
+      return plain;
+    }
+    if (column == Column.DATA && plain.length >= WORTH_PROBING) {
+      byte[] quick = Compression.compress(plain, 1);
+      if (quick.length > plain.length / 2) {
+        return quick;
+      }
+    }
+    return Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
   }
 
-  private static byte[] compress(byte[] plain) {
-    return plain.length < WORTH_COMPRESSING
-        ? plain
-        : Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
+  byte[][] fields() {
+    return Arrays.stream(streams).map(ByteWriter::toBytes).toArray(byte[][]::new);
   }
 }

@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -223,16 +224,45 @@ class FenceTest {
   @Test
   void aNodeWithOnlyAFloorStopsAPeerThatIsBehind() {
     island.node("a").applyMicros = 100_000_000;
-    island.cutLinks.addAll(List.of("ac", "ca"));
+    island.cutLinks.addAll(List.of("ac", "ca", "ab", "ba"));
     island.scheduler.runFor(5);
+    within(300, island.node("c").fence.readAtLeast(island.commit())).join();
     restartWithoutAView("c");
     island.node("c").host.kill();
+    island.cutLinks.clear();
+    island.scheduler.runFor(300);
 
     CompletableFuture<View> read = island.node("a").fence.read();
     island.scheduler.runFor(100);
     assertThat(read).isNotDone();
     island.node("a").fence.publish(island.log.getLast());
     assertThat(within(5, read).join().position()).isEqualTo(island.log.getLast().position());
+  }
+
+  @Test
+  void aNewFloorDoesNotLeaveBehindASlowPeerThatWasWaitedFor() {
+    island.node("a").applyMicros = 100_000_000;
+    island.node("b").host.kill();
+    island.scheduler.runFor(5);
+    restartWithoutAView("c");
+    island.node("c").host.kill();
+
+    assertThat(within(5, island.node("a").fence.read()).join().position()).isZero();
+  }
+
+  @Test
+  void aNewFloorCoversWhatItsGiverHasNotHeardOf() {
+    island.cutLinks.addAll(List.of("ac", "ca", "ab", "ba"));
+    long shown = island.commit();
+    within(300, island.node("c").fence.readAtLeast(shown)).join();
+    island.node("c").host.kill();
+    island.node("b").host.kill();
+    island.cutLinks.clear();
+    restartWithoutAView("a");
+    island.scheduler.runFor(400);
+
+    assertThat(within(5, island.node("a").fence.read()).join().position())
+        .isGreaterThanOrEqualTo(shown);
   }
 
   @Test
@@ -302,7 +332,9 @@ class FenceTest {
   void onlyAnIntactProbeOfThisFoundingIsAnswered() {
     List<byte[]> sent = new ArrayList<>();
     for (String founding : List.of("tharsis 1", "tharsis 2")) {
-      Fence fence = new Fence("b", island.world, (to, bytes) -> sent.add(bytes), new Random(1));
+      Fence fence =
+          new Fence(
+              "b", Member::address, island.world, (to, bytes) -> sent.add(bytes), new Random(1));
       fence.publish(island.log.getFirst());
       fence.useSecret("secret".getBytes(StandardCharsets.UTF_8));
       fence.join(founding);
