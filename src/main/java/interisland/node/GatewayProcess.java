@@ -31,6 +31,7 @@ import interisland.serve.http.ApiServer;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
+import java.security.Security;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -58,6 +59,11 @@ public final class GatewayProcess {
           }
         });
     GatewayConfig own = config.gateway().orElseThrow();
+    // A member that has a host name may come back at another address.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // The last good address outlives a failure of the resolver, which may be this very island.
+    Security.setProperty("networkaddress.cache.stale.ttl", Integer.toString(Integer.MAX_VALUE));
     Alarms alarms = new Alarms();
     TlsNetwork peers = new TlsNetwork(own.peer(), own.peerTls(), alarms);
     FencePort fencePort = new FencePort(own.peer());
@@ -72,6 +78,8 @@ public final class GatewayProcess {
             .findFirst()
             .orElseThrow();
     RocksDisk disk = Founder.disk(config);
+    StartReserve reserve = new StartReserve(disk);
+    reserve.releaseIfShort();
     ProgramQuestion question = new ProgramQuestion(peers, disk, self, own.members());
     Lanes lanes = new Lanes(question);
     Gateway gateway =
@@ -92,7 +100,7 @@ public final class GatewayProcess {
                 fencePort,
                 linkLoop,
                 tcp,
-                new ThreadLoop("exchange"),
+                urgentLoop("exchange"),
                 urgentLoop("tickets"),
                 lanes.forJournals(),
                 pool("background"),
@@ -114,6 +122,7 @@ public final class GatewayProcess {
             .thenApplyAsync(_ -> gateway.island().state().epoch(), gateway.island().state().loop())
             .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
+    CollectorThreads.hastenQuickCompiler();
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     tcp.start(config.tcp().listeners(), gateway.island().transport()::receive);
@@ -131,6 +140,7 @@ public final class GatewayProcess {
           Addresses.format(own.dns()),
           Addresses.format(own.http()));
       CollectorThreads.hasten();
+      BacklogWarmUp.start(gateway);
       NeighbourAddresses neighbours =
           new NeighbourAddresses(
               gateway.island().directory().addresses(),
@@ -143,6 +153,7 @@ public final class GatewayProcess {
               next -> {
                 GatewayConfig changed = next.gateway().orElseThrow();
                 peers.use(changed.peerTls());
+                gateway.cluster().addresses().configure(changed.members());
                 gateway.useSecret(changed.islandSecret());
                 own.access().use(changed.access());
                 wire.capSpare(next.spareShare());
@@ -154,6 +165,7 @@ public final class GatewayProcess {
                 tlsPorts.renew(changed);
               });
       while (true) {
+        reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
         neighbours.poll();

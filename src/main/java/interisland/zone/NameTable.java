@@ -1,11 +1,14 @@
 package interisland.zone;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -54,30 +57,6 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return name.isWithin(apex) && read(name.wire(), 0, name.length(), name.hash(), into);
   }
 
-  int touch(long hash, boolean deep) {
-    try {
-      return layout.shard(hash).touch(hash, deep);
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
-  }
-
-  /** The index is read for every tag before any entry is, so that the cache misses overlap. */
-  int touch(int[] tags, int count) {
-    try {
-      int sum = 0;
-      for (int i = 0; i < count; i++) {
-        sum += layout.shard(lowestHash(tags[i])).touch(lowestHash(tags[i]), false);
-      }
-      for (int i = 0; i < count; i++) {
-        sum += layout.shard(lowestHash(tags[i])).touchNear(lowestHash(tags[i]));
-      }
-      return sum;
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
-  }
-
   /** For the writer alone, on its latest version. */
   void withTag(int tag, Namesakes into) {
     try {
@@ -94,6 +73,13 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
   /** The order depends on the names alone, so it is the same on every node. */
   Iterable<Name> names(Predicate<Node> wanted) {
     return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
+  }
+
+  /** Neighbouring shards come far apart, so that a table that is built from them grows evenly. */
+  Iterable<List<Rr>> recordsByShard() {
+    List<Shard> shards = new ArrayList<>(layout.shards());
+    Collections.shuffle(shards, new SplittableRandom(0));
+    return () -> shards.stream().map(this::records).filter(list -> !list.isEmpty()).iterator();
   }
 
   /** The memory that it takes. */
@@ -164,7 +150,17 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return names.stream();
   }
 
-  private static long lowestHash(int tag) {
+  private List<Rr> records(Shard shard) {
+    List<Rr> records = new ArrayList<>();
+    try {
+      shard.forEach(version, node -> records.addAll(node.records(node.name(apex))));
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+    return records;
+  }
+
+  static long lowestHash(int tag) {
     return (long) tag << (Long.SIZE - Name.TAG_BITS);
   }
 }

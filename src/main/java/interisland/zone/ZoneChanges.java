@@ -85,12 +85,14 @@ final class ZoneChanges {
     if (in.u8() == 1) {
       target.setOrigins(Origins.read(in));
     }
+    Prefetcher prefetcher = new Prefetcher();
     while (in.remaining() > 0) {
       int kind = in.u8();
       if (kind == REMOVED) {
         target.remove(Name.fromWire(in.sized()));
       } else {
-        WrittenEntries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED));
+        WrittenEntries.redo(
+            encoded, in, target.describe(Description.read(in), kind == REPLACED), prefetcher);
       }
     }
   }
@@ -110,9 +112,13 @@ final class ZoneChanges {
 
   private Touched touch(Name apex, long moreBytes) {
     bytes += moreBytes + (zones.containsKey(apex) ? 0 : USUAL_DESCRIPTION_BYTES);
-    if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
+    if (bytes <= ZoneEditor.MAX_CHANGE_BYTES) {
+      return zones.computeIfAbsent(apex, _ -> new Touched());
+    }
+    // Clearing goes through all the room that the map once needed.
+    if (!zones.isEmpty()) {
       zones.clear();
     }
-    return zones.computeIfAbsent(apex, _ -> new Touched());
+    return new Touched();
   }
 }

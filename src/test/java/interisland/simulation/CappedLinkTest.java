@@ -37,15 +37,6 @@ class CappedLinkTest {
     long down = bytes("shore", "ship");
     long up = bytes("ship", "shore");
     run(DAY);
-    System.out.println(
-        "# "
-            + down
-            + " "
-            + up
-            + " "
-            + (bytes("shore", "ship") - down)
-            + " "
-            + (bytes("ship", "shore") - up)); // DBG
     assertThat(bytes("shore", "ship") - down).isPositive().isLessThan(CAP / 2);
     assertThat(bytes("ship", "shore") - up).isLessThan(CAP / 2);
     assertThat(alarms()).isEmpty();
@@ -113,7 +104,6 @@ class CappedLinkTest {
     world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), name, Type.A, false));
     run(2 * MINUTE);
     assertThat(lookUp(name, Type.A)).isEqualTo(Answer.Status.OK);
-    System.out.println("# miss " + bytes("shore", "ship") + " " + bytes("ship", "shore")); // DBG
   }
 
   private Answer.Status lookUp(Name name, int type) {

@@ -7,7 +7,7 @@ import interisland.base.codec.Compression;
 import interisland.base.codec.MalformedException;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 
 /**
  * The columns of a segment as the link carries them, each in the shortest of its forms. What each
@@ -44,12 +44,12 @@ final class PackedColumns {
    * @param modelled whether to try the forms that are shorter than zstd's, and slower to read
    */
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  static byte[] pack(byte[][] fields, UnaryOperator<byte[]> zstd, boolean modelled) {
+  static byte[] pack(byte[][] fields, BiFunction<Column, byte[], byte[]> zstd, boolean modelled) {
     Map<Column, Packed> columns = new EnumMap<>(Column.class);
     int tagBytes = 0;
     for (Column column : Column.values()) {
       byte[] plain = fields[column.ordinal()];
-      Packed best = new Packed(PLAIN, plain).orShorter(ZSTD, zstd.apply(plain));
+      Packed best = new Packed(PLAIN, plain).orShorter(ZSTD, zstd.apply(column, plain));
       if (modelled && plain.length > FORMS && plain.length <= MAX_MODELLED_BYTES) {
         for (FewValues model : FewValues.candidates(plain)) {
           best = best.orShorter(FEW_VALUES, model.write(plain));
