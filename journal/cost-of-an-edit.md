@@ -63,6 +63,22 @@ What is left is flat:
 | writing history | 8% |
 | decoding, merging, checking and copying, none over 5% | the rest |
 
+## Memory
+
+A gateway peaked at 485 MiB in one drain that was sampled every 5 s.
+
+| MiB | before the drain | at the peak, 20 s into it | later in it |
+|---|---|---|---|
+| zone tables | 142 | 240 | 206 |
+| libraries and the start-up cache | 96 | 97 | 97 |
+| heap | 54 | 62 | 64 to 70 |
+| RocksDB, the compilers and the rest | 39 | 62 | 54 to 77 |
+| compiled code | 13 | 18 | 20 |
+
+About 175 MiB of the tables are in use. The rest are shards that wait for the collector, and gaps between them. Less spare room means more repacking, and so more shards that wait.
+A smaller young generation was [turned down before](jvm.md) for its pauses. What would reach 450 is freeing a shard when its last view goes, by counting references.
+That was not built: tables are read unchecked, so a miscount would be a wrong answer.
+
 ## Edits over many zones
 
 The [ceilings](serial-ceilings.md) had made an edit that is alone in its zone about a fifth dearer. A sixth of the state loop's time was one read from RocksDB for each zone of a command.

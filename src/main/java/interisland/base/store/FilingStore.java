@@ -58,6 +58,7 @@ final class FilingStore implements Store {
   private volatile Consumer<DamagedException> damageListener = _ -> {};
   private volatile boolean sweepCancelled;
   private volatile boolean closed;
+  private long bytesSinceSave;
 
   FilingStore(Store rows, Disk disk, Path folder) {
     this.disk = disk;
@@ -100,6 +101,7 @@ final class FilingStore implements Store {
   public void put(byte[] key, byte[] value) {
     if (Keyspace.isFiled(key)) {
       file(key, value);
+      bytesSinceSave += value.length;
     } else {
       rows.put(key, value);
     }
@@ -181,7 +183,7 @@ final class FilingStore implements Store {
     synchronized (this) {
       sealed = files.seal();
     }
-    boolean swept = sweep(sealed);
+    boolean swept = sweep(sealed, Long.MAX_VALUE);
     return rows.reclaim() || swept;
   }
 
@@ -212,6 +214,9 @@ final class FilingStore implements Store {
   @Override
   public synchronized Save beginSave(Path target) {
     long sealed = files.seal();
+    // Nothing watches the free space during a save, so it moves no more than the writes pay for.
+    long movable = (ValueFiles.FILE_BYTES + bytesSinceSave) / 2;
+    bytesSinceSave = 0;
     Snapshot places = placesNow();
     Save beneath;
     try {
@@ -229,7 +234,7 @@ final class FilingStore implements Store {
         } finally {
           release(places);
         }
-        var _ = sweep(sealed);
+        var _ = sweep(sealed, movable);
       }
 
       @Override
@@ -253,7 +258,7 @@ final class FilingStore implements Store {
   }
 
   /** Frees the space of dead values in the files below a number. Returns whether there was any. */
-  private boolean sweep(long sealed) {
+  private boolean sweep(long sealed, long movable) {
     synchronized (sweeping) {
       sweepCancelled = false;
       List<Long> all = files.numbers().stream().filter(file -> file < sealed).toList();
@@ -261,7 +266,7 @@ final class FilingStore implements Store {
       live.keySet().removeIf(file -> file >= sealed);
       all.stream().filter(file -> !live.containsKey(file)).forEach(this::deleteUnlessRead);
       Map<Long, List<Page.Row>> wasteful = new TreeMap<>();
-      wasteful(live).forEach(file -> wasteful.put(file, new ArrayList<>()));
+      wasteful(live, movable).forEach(file -> wasteful.put(file, new ArrayList<>()));
       if (!wasteful.isEmpty()) {
         forEachPlace(
             rows::scan,
@@ -281,17 +286,21 @@ final class FilingStore implements Store {
     }
   }
 
-  private List<Long> wasteful(Map<Long, Use> live) {
+  /** Files that are worth emptying, with at most this many live bytes in all. */
+  private List<Long> wasteful(Map<Long, Use> live, long movable) {
     boolean joining =
         live.values().stream().filter(use -> use.bytes() < SMALL_FILE_BYTES).count()
             >= MAX_SMALL_FILES;
     List<Long> found = new ArrayList<>();
-    live.forEach(
-        (file, use) -> {
-          if (use.bytes() < Math.max(size(file) / SPARSE_DIVISOR, joining ? SMALL_FILE_BYTES : 0)) {
-            found.add(file);
-          }
-        });
+    long room = movable;
+    for (Map.Entry<Long, Use> file : live.entrySet()) {
+      long bytes = file.getValue().bytes();
+      long least = Math.max(size(file.getKey()) / SPARSE_DIVISOR, joining ? SMALL_FILE_BYTES : 0);
+      if (bytes < least && bytes <= room) {
+        found.add(file.getKey());
+        room -= bytes;
+      }
+    }
     return found;
   }
 

@@ -120,6 +120,22 @@ class FilingStoreTest {
   }
 
   @Test
+  void aSaveAfterDeletionsAloneWritesLittle() {
+    for (int number = 0; number < 600; number++) {
+      store.put(filed(number % 4 * 1000 + number), value(ValueFiles.FILE_BYTES / 150));
+    }
+    List<Path> old = valueFiles(save()).stream().map(Path::getFileName).toList();
+    store.deleteRange(filed(1000), filed(4000));
+    var _ = save();
+    assertThat(valueFiles(working))
+        .filteredOn(file -> !old.contains(file.getFileName()))
+        .singleElement()
+        .matches(file -> size(file) < ValueFiles.FILE_BYTES * 0.51);
+    store.reclaim();
+    assertThat(valueFiles(working)).noneMatch(file -> old.contains(file.getFileName()));
+  }
+
+  @Test
   void manySavesLeaveFewFiles() {
     for (int number = 0; number < 30; number++) {
       store.put(filed(number), value(2000));
