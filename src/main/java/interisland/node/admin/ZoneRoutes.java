@@ -197,16 +197,17 @@ public final class ZoneRoutes implements RouteGroup {
     Name apex = zone.apex();
     long upload = random.nextLong();
     Iterator<byte[]> parts = CopyCodec.encode(zone);
-    for (int index = 0; ; index++) {
-      byte[] part = parts.next();
-      boolean last = !parts.hasNext();
-      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
-      if (last) {
-        awaitBuilding(apex);
-        return orders.give(
-            new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base, local));
-      }
+    byte[] part = parts.next();
+    int index = 0;
+    for (; parts.hasNext(); index++) {
+      var next = CompletableFuture.supplyAsync(parts::next, island.state().background());
+      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, false, keepSerial, local));
+      part = next.join();
     }
+    orders.give(new OwnZoneCommand.Part(apex, upload, index, part, true, keepSerial, local));
+    awaitBuilding(apex);
+    return orders.give(
+        new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base, local));
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */
