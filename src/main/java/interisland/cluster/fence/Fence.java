@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import interisland.base.codec.Sha256;
 import interisland.base.time.Loop;
+import interisland.cluster.log.Floor;
 import interisland.cluster.log.Member;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -10,10 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,14 +61,20 @@ public final class Fence implements Views {
   private final DatagramPacker answers;
   private long announced;
   private boolean recheckSet;
+  private boolean hasCounted;
   private boolean hasAnswered;
 
   /** The randomness must differ at each start, as it is what makes an old reply worthless. */
-  public Fence(String self, Loop loop, FenceNetwork network, RandomGenerator random) {
+  public Fence(
+      String self,
+      Function<Member, String> addresses,
+      Loop loop,
+      FenceNetwork network,
+      RandomGenerator random) {
     this.loop = loop;
     this.network = network;
     this.random = random;
-    this.register = new Register(self, loop::nanos, this::wake);
+    this.register = new Register(self, addresses, loop::nanos, this::wake);
     this.receivingWire = new FenceCodec(register);
     this.wire = new FenceCodec(register);
     this.beatChannel = random.nextLong();
@@ -108,9 +115,8 @@ public final class Fence implements Views {
    * The floor for a peer that has started again. Call it once a Raft read, begun after that peer
    * asked, has ended. Empty if this node's views are in doubt.
    */
-  public OptionalLong floorForPeer() {
-    View view = register.latest();
-    return register.isWithheld(view) ? OptionalLong.empty() : OptionalLong.of(view.position());
+  public Optional<Floor> floorForPeer(long epoch) {
+    return register.floorForPeer(epoch);
   }
 
   /**
@@ -119,8 +125,8 @@ public final class Fence implements Views {
    * @param founding differs between any two histories of log positions that share the secret
    * @param floor a peer's {@link #floorForPeer}, which this process asked for
    */
-  public void count(String founding, long floor, List<Member> voters) {
-    enter(founding, () -> register.count(floor, voters));
+  public void count(String founding, Floor floor) {
+    enter(founding, () -> register.take(floor));
   }
 
   /**
@@ -151,7 +157,7 @@ public final class Fence implements Views {
    * @return the reply to send to where it came from, if any
    */
   public byte @Nullable [] receive(byte[] datagram) {
-    FenceMessage message = register.counts() ? receivingWire.read(datagram) : null;
+    FenceMessage message = register.hasEntered() ? receivingWire.read(datagram) : null;
     if (message == null) {
       return null;
     }
@@ -160,6 +166,9 @@ public final class Fence implements Views {
       case PROBE -> {
         if (peer != null && !peer.responsive() && message.position() == 0) {
           loop.execute(() -> greet(peer));
+        }
+        if (!register.counts()) {
+          return null;
         }
         long floor = register.raise(message.position());
         return receivingWire.write(
@@ -175,7 +184,7 @@ public final class Fence implements Views {
         } else if (message.channel() != beatChannel) {
           loop.execute(() -> reads.receive(message));
         } else if (peer != null && beats - message.number() <= 2) {
-          register.compare(message.position());
+          register.compare(peer, message.position());
           peer.replied();
         }
       }
@@ -274,11 +283,11 @@ public final class Fence implements Views {
       byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, 0, FenceMessage.NO_BODY);
       for (FencePeer peer : register.peers()) {
         if (peer.responsive()) {
-          network.send(peer.member.address(), note);
+          network.send(peer.address(), note);
         }
       }
     }
-    noteFirstAnswer();
+    noteProgress();
     reads.step();
     voterReads.step();
     long offered = Objects.requireNonNull(register.offer()).view().position();
@@ -288,7 +297,11 @@ public final class Fence implements Views {
     }
   }
 
-  private void noteFirstAnswer() {
+  private void noteProgress() {
+    if (!hasCounted && register.counts()) {
+      hasCounted = true;
+      LOG.info("counts in the read fence");
+    }
     if (!hasAnswered && mayAnswer()) {
       hasAnswered = true;
       LOG.info("answers from its own view, at {}", register.built());
@@ -316,11 +329,12 @@ public final class Fence implements Views {
 
   @SuppressWarnings({"FutureReturnValueIgnored", "NonAtomicVolatileUpdate"}) // one writer
   private void beat() {
-    if (!register.counts()) {
+    if (!register.hasEntered()) {
       return;
     }
+    register.beat();
     beats++;
-    noteFirstAnswer();
+    noteProgress();
     for (FencePeer peer : register.peers()) {
       if (peer.beat()) {
         ping(peer);
@@ -345,7 +359,7 @@ public final class Fence implements Views {
 
   private void ping(FencePeer peer) {
     network.send(
-        peer.member.address(),
+        peer.address(),
         wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0, FenceMessage.NO_BODY));
   }
 }

@@ -23,9 +23,15 @@ import java.util.stream.Stream;
  * A message with its sender, as it crosses the network.
  *
  * @param cluster the sender's, or zero if it has none yet
+ * @param address where the sender is reached now
  */
 public record PeerEnvelope(
-    long cluster, Member sender, Incarnation incarnation, PeerMessage message) {
+    long cluster,
+    Member sender,
+    String address,
+    Member receiver,
+    Incarnation incarnation,
+    PeerMessage message) {
   /** The first byte. Versions up to 0.4 send 1. */
   public static final int VERSION = 2;
 
@@ -33,8 +39,8 @@ public record PeerEnvelope(
       List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
 
   byte[] encode() {
-    ByteWriter out =
-        incarnation.write(Members.write(new ByteWriter().u8(VERSION).u64(cluster), sender));
+    ByteWriter out = Members.write(new ByteWriter().u8(VERSION).u64(cluster), sender).text(address);
+    incarnation.write(Members.write(out, receiver));
     ByteWriter whole =
         switch (message) {
           case PeerMessage.Raft raft -> out.u8('R').sized(raft.bytes());
@@ -49,7 +55,7 @@ public record PeerEnvelope(
           case PeerMessage.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
           case PeerMessage.WantFloor want -> out.u8('w').u64(want.nonce());
           case PeerMessage.GivenFloor(long nonce, long read, Floor floor) ->
-              out.u8('v').u64(nonce).varint(read).u64(floor.epoch()).varint(floor.position());
+              floor.write(out.u8('v').u64(nonce).varint(read));
           case PeerMessage.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
           case PeerMessage.Offer offer ->
               out.u8('O').u64(offer.transfer()).sized(offer.manifest().encode());
@@ -83,7 +89,8 @@ public record PeerEnvelope(
       throw new MalformedException(
           "a peer speaks version " + version + " of the protocol, and this node " + VERSION);
     }
-    return new PeerEnvelope(in.u64(), Members.read(in), Incarnation.read(in), message(in));
+    return new PeerEnvelope(
+        in.u64(), Members.read(in), in.text(), Members.read(in), Incarnation.read(in), message(in));
   }
 
   private static PeerMessage message(ByteReader in) {
@@ -110,8 +117,7 @@ public record PeerEnvelope(
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
       case 'S' -> new PeerMessage.Shortcut(in.varint());
       case 'w' -> new PeerMessage.WantFloor(in.u64());
-      case 'v' ->
-          new PeerMessage.GivenFloor(in.u64(), in.varint(), new Floor(in.u64(), in.varint()));
+      case 'v' -> new PeerMessage.GivenFloor(in.u64(), in.varint(), Floor.read(in));
       case 'F' -> new PeerMessage.Fetch(in.u64(), in.u8() != 0);
       case 'O' -> new PeerMessage.Offer(in.u64(), Manifest.decode(in.sized()));
       case 'D' -> read(in);

@@ -69,7 +69,7 @@ public record GatewayConfig(
         top.entries(
             "members",
             entry -> {
-              if (!addresses.add(entry.address())) {
+              if (!addresses.add(entry.parsed(Addresses::parseMember))) {
                 throw entry.fault("has the same address as another member");
               }
               return new Member(Labels.ofEntry(entry), entry.text());
@@ -86,7 +86,7 @@ public record GatewayConfig(
         top.optional("dns_tls").map(value -> dnsTls(value, tls)),
         top.key("http").address(),
         tls,
-        top.optional("peer").map(Section.Value::address).orElse(Addresses.parse(self.address())),
+        top.optional("peer").map(Section.Value::address).orElse(peerPort(self)),
         members,
         ZoneSource.readAll(top),
         readReplicate(top).stream().map(ZonePattern::of).toList(),
@@ -101,6 +101,12 @@ public record GatewayConfig(
             .orElse(Duration.ZERO),
         secrets.secret(),
         secrets.peerTls());
+  }
+
+  /** A host name may not resolve yet, so a gateway that has one listens on every address. */
+  private static InetSocketAddress peerPort(Member self) {
+    InetSocketAddress address = Addresses.parseMember(self.address());
+    return address.isUnresolved() ? new InetSocketAddress(address.getPort()) : address;
   }
 
   private static List<Command<?>> orders(Section top, Secrets.Island secrets) {
