@@ -71,7 +71,6 @@ public final class GatewayProcess {
     wire.capSpare(config.spareShare());
     Loop linkLoop = urgentLoop("link");
     var tcp = new TcpConvergenceLayer(wire, config.party().number(), linkLoop, alarms);
-    tcp.use(config.tcp().neighbours());
     Member self =
         own.members().stream()
             .filter(member -> member.name().equals(config.node()))
@@ -126,6 +125,7 @@ public final class GatewayProcess {
     fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     tcp.start(config.tcp().listeners(), gateway.island().transport()::receive);
+    tcp.use(config.tcp().neighbours());
     HealthWatch health = new HealthWatch(gateway);
     // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
     ServerSocketChannel httpSocket = ApiServer.listen(own.http());
