@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A config's neighbours, sorted by what carries their bundles, and its TCP ports for bundles. */
@@ -15,8 +16,12 @@ record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
   /** Stands for the addresses of a neighbour that dials this node. */
   private static final String DIALS_IN = "dials-in";
 
-  /** Names are not checked against the file's parties, as the log may have added more since. */
-  static LinkAddresses read(Section top) {
+  /**
+   * Names are not checked against the file's parties, as the log may have added more since.
+   *
+   * @param capped the neighbours to which a contact has a daily cap
+   */
+  static LinkAddresses read(Section top, Set<String> capped) {
     List<TcpAddress> listeners = new ArrayList<>();
     for (Protocol protocol : Protocol.values()) {
       top.optional("link_" + protocol.label())
@@ -37,6 +42,10 @@ record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
         tcp.put(party, entry.list(value -> value.parsed(LinkAddresses::tcpAddress)));
       } else {
         udp.put(party, entry.list(Section.Value::address));
+      }
+      if (tcp.containsKey(party) && capped.contains(party)) {
+        throw entry.fault(
+            "a link with max_bytes_per_day needs UDP, since TCP's own packets cannot be counted");
       }
     }
     return new LinkAddresses(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * One process's file, with the secrets and the federation that it names.
@@ -95,7 +96,14 @@ public record NodeConfig(
       // A relay acts on what it reads, and a plan that is half written may be a valid one.
       sources.addAll(contents.plans());
     }
-    LinkAddresses addresses = LinkAddresses.read(top);
+    LinkAddresses addresses =
+        LinkAddresses.read(
+            top,
+            federation.contacts().stream()
+                .filter(
+                    contact -> contact.from().equals(party.name()) && contact.maxBytesPerDay() > 0)
+                .map(Contact::to)
+                .collect(Collectors.toSet()));
     return new NodeConfig(
         top.file().toAbsolutePath(),
         List.copyOf(sources),

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,7 +50,16 @@ class LinkAddressesTest {
                     .hasMessageContainingAll("node.toml:1", cause));
   }
 
+  @Test
+  void aCappedLinkNeedsUdp() throws IOException {
+    assertThat(read("neighbours.metered = ['127.0.0.1:1']").udp()).containsKey("metered");
+    assertThatThrownBy(() -> read("neighbours.metered = ['tcpcl://127.0.0.1:1']"))
+        .hasMessageContaining("max_bytes_per_day needs UDP");
+  }
+
   private LinkAddresses read(String text) throws IOException {
-    return Section.read(Files.writeString(folder.resolve("node.toml"), text), LinkAddresses::read);
+    return Section.read(
+        Files.writeString(folder.resolve("node.toml"), text),
+        top -> LinkAddresses.read(top, Set.of("metered")));
   }
 }
