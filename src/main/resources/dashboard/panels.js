@@ -1,5 +1,16 @@
 // The panels that show a node's status.
-import { bar, count, duration, element, instant, metric, note, show, table, text } from "./format.js";
+import {
+  bar,
+  count,
+  duration,
+  element,
+  instant,
+  metric,
+  note,
+  show,
+  table,
+  text,
+} from "./format.js";
 import { ways } from "./timeline.js";
 
 const MAX_ROWS = 25;
@@ -256,7 +267,13 @@ function received(origin, now) {
   }
   runs.set(origin.origin, run);
   return held > run.first
-    ? [element("div", "", `serials received since ${instant(run.since)}: ${count(held - run.first)}`)]
+    ? [
+        element(
+          "div",
+          "",
+          `serials received since ${instant(run.since)}: ${count(held - run.first)}`,
+        ),
+      ]
     : [];
 }
 

@@ -20,8 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** Programs that have no TSIG, or that speak only TLS, use a gateway as {@code init} makes it. */
 class TlsAndKeylessClientsIT {
-  private static final String HEAD =
-      "$TTL 5\n@ SOA ns.earth. admin.earth. %d 3600 1 86400 5\n@ NS ns.earth.\n";
   private static final int HOSTS = 30_000;
 
   private static SealedSite site;
@@ -52,7 +50,12 @@ class TlsAndKeylessClientsIT {
   private static Path zone(String apex, int serial, String records) throws Exception {
     return Files.writeString(
         site.folder.resolve(apex + "zone"),
-        "$ORIGIN " + apex + "\n" + HEAD.formatted(serial) + records);
+        "$ORIGIN "
+            + apex
+            + "\n"
+            + "$TTL 5\n@ SOA ns.earth. admin.earth. %d 3600 1 86400 5\n@ NS ns.earth.\n"
+                .formatted(serial)
+            + records);
   }
 
   private static Shell.Result order(Object... words) {
