@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.replication.feed.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A headquarters of three gateways, and sites of one that each have a link to it alone. Every site
@@ -40,14 +42,15 @@ final class Fleet {
   private final Map<String, Long> rates = new HashMap<>();
   private final SplittableRandom random;
 
-  Fleet(int size, int names, double speed, long seed) {
+  /** {@code more} are further suffixes of headquarters. */
+  Fleet(int size, int names, long seed, Name... more) {
     random = new SplittableRandom(seed);
-    Blueprint blueprint = new Blueprint().speed(speed);
+    Blueprint blueprint = new Blueprint();
     blueprint.island(
         new Blueprint.Island(
             HQ,
             3,
-            List.of(SHARED, ON_DEMAND),
+            Stream.concat(Stream.of(SHARED, ON_DEMAND), Stream.of(more)).toList(),
             List.of(zone(SHARED, names), zone(ON_DEMAND, names)),
             List.of(ZonePattern.of("*.fleet.")),
             false));
@@ -106,13 +109,11 @@ final class Fleet {
     List<String> keys = List.of(CheapCurves.key(island.name()).publicKey().text());
     Party party =
         new Party(island.name(), rates.size() + 1, Party.Kind.ISLAND, island.suffixes(), keys);
-    List<Contact> plan = new ArrayList<>(hq.directory().federation().contacts());
-    part.contacts.forEach(each -> plan.add(each.contact()));
-    var entry = new Federation(List.of(party), List.of());
-    world.await(hq.state().propose(new DirectoryCommand.Introduce(entry, false, false)));
+    List<Contact> link = part.contacts.stream().map(Scenario.NoisyContact::contact).toList();
     world.space.open(part.contacts);
     Site site = world.add(island);
-    world.await(hq.state().propose(new DirectoryCommand.SetPlan(plan, false)));
+    world.await(hq.state().propose(new DirectoryCommand.AddSite(party, link, "192.0.2.1:4556")));
+    world.await(hq.state().propose(new FeedCommand.Convey()));
     site.found(site.genesis(hq.directory().federation()), List.of());
     site.machines().getFirst().start();
     sites.add(site);

@@ -35,7 +35,7 @@ public final class FleetDay {
   FleetDay(int sites, int names, long seed, Consumer<Map<String, Object>> report) {
     this.names = names;
     this.report = report;
-    fleet = new Fleet(sites, names, 1, seed);
+    fleet = new Fleet(sites, names, seed);
     world = fleet.world;
   }
 

@@ -6,11 +6,14 @@ import static interisland.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
+import interisland.dns.Name;
 import interisland.node.admin.SiteStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a fleet costs, in bytes and rows. */
@@ -38,6 +41,50 @@ class FleetTest {
     assertThat(fleet.bytes(site) - both).isLessThan(1500);
     fleet.clients.ask(site.machines().getFirst(), Fleet.apex(novice.name()), 0);
     fleet.await(List.of(site), fleet.clients::isAnswered, MINUTE);
+  }
+
+  @Test
+  void aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet() {
+    assertThat(bytesOfAJoinUnderOwnSuffix(60)).isLessThan(bytesOfAJoinUnderOwnSuffix(3) + 50);
+  }
+
+  private static long bytesOfAJoinUnderOwnSuffix(int sites) {
+    Fleet fleet = new Fleet(sites, 100, 1, Name.of("fleet."));
+    fleet.world.run(20 * SECOND);
+    Site site = fleet.sites.getFirst();
+    long before = fleet.bytesTo(site);
+    Site novice = fleet.join();
+    fleet.world.run(20 * SECOND);
+    long bytes = fleet.bytesTo(site) - before;
+    fleet.clients.ask(site.machines().getFirst(), Fleet.apex(novice.name()), 0);
+    fleet.await(List.of(site), fleet.clients::isAnswered, MINUTE);
+    return bytes;
+  }
+
+  @Test
+  void aNewSiteIsNotSentTheJoinsBeforeItsOwn() {
+    Fleet fleet = settled(5);
+    List<Site> novices =
+        IntStream.range(0, 21)
+            .mapToObj(
+                _ -> {
+                  Site novice = fleet.join();
+                  fleet.world.run(5 * SECOND);
+                  return novice;
+                })
+            .toList();
+
+    assertThat(directoryRows(novices.getLast())).isLessThan(directoryRows(novices.getFirst()) - 15);
+    assertThat(knows(novices.getLast(), novices.getFirst())).isTrue();
+    assertThat(knows(novices.getFirst(), novices.getLast())).isTrue();
+  }
+
+  private static long directoryRows(Site site) {
+    AtomicLong rows = new AtomicLong();
+    Store store = site.machines().getFirst().gateway().island().state().store();
+    store.scanPrefix(
+        new byte[] {(byte) Keyspace.DIRECTORY.code()}, (_, _) -> rows.incrementAndGet() > 0);
+    return rows.get();
   }
 
   @Test
@@ -102,7 +149,7 @@ class FleetTest {
   }
 
   private static Fleet settled(int sites) {
-    Fleet fleet = new Fleet(sites, 100, 1, 1);
+    Fleet fleet = new Fleet(sites, 100, 1);
     fleet.world.run(20 * SECOND);
     return fleet;
   }

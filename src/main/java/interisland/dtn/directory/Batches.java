@@ -37,10 +37,6 @@ final class Batches {
     this.store = store;
   }
 
-  static List<Notice.Piece> cut(StatementLog log, long from) {
-    return cut(from, log.end(), log.after(from));
-  }
-
   static List<Notice.Piece> cut(long from, long to, List<Statement.Signed> statements) {
     ByteWriter plain = new ByteWriter();
     statements.forEach(signed -> plain.sized(signed.statement()).sized(signed.signature()));

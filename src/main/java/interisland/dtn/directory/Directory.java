@@ -216,6 +216,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
             List.of(Statement.Terms.of(site), new Statement.Keys(site.name(), site.keys())));
     bodies.addAll(PlanChanges.links(order.link()).values());
     federationState().publish(bodies, replica.time());
+    gossip().founds(site.name());
     addresses.put(site.name(), List.of(order.address()));
   }
 

@@ -29,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,7 +211,7 @@ final class Gossip {
 
   /** Custody holds it until the neighbour has it, so it is not repeated. */
   void remind(String neighbour) {
-    Batches.cut(federationState.log, 0)
+    Batches.cut(0, federationState.log.end(), lacking(peer(neighbour), 0))
         .forEach(fragment -> post(CustodyQueue.reminders(neighbour), fragment));
     reminded.put(neighbour, federationState.log.end());
   }
@@ -250,8 +251,24 @@ final class Gossip {
     long start = Math.max(0, from);
     (peer.hailed
             ? Batches.cut(0, 0, List.of())
-            : Batches.cut(start, log.end(), log.after(Math.max(start, peer.gave))))
+            : Batches.cut(start, log.end(), lacking(peer, Math.max(start, peer.gave))))
         .forEach(fragment -> post(peer.name, fragment));
+  }
+
+  /** A new site is about to be founded from all that is known here. */
+  void founds(String site) {
+    GossipState peer = peer(site);
+    peer.foundedAt = federationState.log.end();
+    save(peer);
+  }
+
+  private List<Statement.Signed> lacking(GossipState peer, long after) {
+    StatementLog log = federationState.log;
+    return Stream.concat(
+            log.between(after, peer.foundedAt).stream()
+                .filter(signed -> !(signed.read().body() instanceof Statement.Several)),
+            log.after(Math.max(after, peer.foundedAt)).stream())
+        .toList();
   }
 
   private boolean isNear(String party, long now) {

@@ -24,6 +24,12 @@ final class GossipState {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   long gave;
 
+  /**
+   * It was founded from our directory at this position, and so knows the parties that had joined.
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long foundedAt;
+
   /** Whether it has yet to acknowledge an empty batch, and whether it has just done so. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean hailed;

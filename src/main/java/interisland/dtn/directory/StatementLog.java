@@ -82,10 +82,18 @@ final class StatementLog {
   }
 
   List<Statement.Signed> after(long position) {
+    return between(position, end);
+  }
+
+  /** The statements after one position, up to and including another. */
+  List<Statement.Signed> between(long position, long last) {
+    if (last <= position) {
+      return List.of();
+    }
     List<Statement.Signed> found = new ArrayList<>();
     store.scan(
         key(position + 1),
-        Store.after(PREFIX),
+        key(last + 1),
         (_, value) -> found.add(Cbor.decode(value, Row.class).signed()));
     return found;
   }

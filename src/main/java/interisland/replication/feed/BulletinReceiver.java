@@ -199,10 +199,9 @@ final class BulletinReceiver {
    */
   private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] listRoot) {
     Feed.State state = feed.state;
-    ListedDeeds deeds =
-        list.bulletin.complete() || list.bulletin.deeds() != null
-            ? list.bulletin.deeds()
-            : state.deeds;
+    ListedDeeds before = list.bulletin.complete() ? null : state.deeds;
+    ListedDeeds changes = list.bulletin.deeds();
+    ListedDeeds deeds = changes == null ? before : changes.onTopOf(before);
     SignedHeartbeat told = list.bulletin.beat();
     boolean sameEpoch = told.epoch() == feed.epoch();
     Timeline.News news = list.bulletin.timeline();

@@ -12,6 +12,7 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.ListedDeeds;
@@ -23,6 +24,7 @@ import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -58,6 +60,10 @@ final class Feed {
     /** The version at which the deeds last changed. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long deedsVersion;
+
+    /** The version at which each suffix's entry changed, while a subscriber may lack that. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Name, Long> deedChanges = new TreeMap<>();
 
     /** The source of numbers for seals, folders and generations. */
     long counter;
@@ -286,10 +292,32 @@ final class Feed {
   boolean list(@Nullable ListedDeeds deeds) {
     boolean differ = !Objects.equals(deeds, state.deeds);
     if (differ) {
+      long sent =
+          subscribers.values().stream()
+              .mapToLong(each -> each.state.listSent)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      ListedDeeds.differences(state.deeds, deeds)
+          .forEach(suffix -> state.deedChanges.put(suffix, state.version + 1));
+      state.deedChanges.values().removeIf(version -> version <= sent);
       state.deeds = deeds;
       state.deedsVersion = state.version + 1;
     }
     return differ;
+  }
+
+  /** What a subscriber with this version of the list lacks of the deeds, or null if nothing. */
+  @Nullable ListedDeeds deedsSince(long version) {
+    if (state.deeds == null || state.deedsVersion <= version) {
+      return null;
+    }
+    return version == Cursor.NONE
+        ? state.deeds
+        : state.deeds.changesAt(
+            state.deedChanges.entrySet().stream()
+                .filter(each -> each.getValue() > version)
+                .map(Map.Entry::getKey)
+                .toList());
   }
 
   long epoch() {

@@ -233,7 +233,7 @@ final class FeedSender {
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
-    ListedDeeds deeds = feed.state.deedsVersion > listSent ? feed.state.deeds : null;
+    ListedDeeds deeds = feed.deedsSince(listSent);
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,

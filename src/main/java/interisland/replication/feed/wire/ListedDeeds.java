@@ -9,10 +9,14 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.zone.Zone;
 import interisland.zone.lookup.MergedNames;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +31,7 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
 
   /** In the order of their codes on the link. */
   private static final List<Standing> STANDINGS =
-      List.of(Standing.AWAY, Standing.HELD, Standing.MERGED);
+      List.of(Standing.AWAY, Standing.HELD, Standing.MERGED, Standing.GONE);
 
   /** What the origin says of the names under a suffix. */
   public enum Standing {
@@ -35,7 +39,9 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
     AWAY,
     HELD,
     /** It holds them, and its root or {@code arpa} zone has some of them. */
-    MERGED
+    MERGED,
+    /** Only among the changes to a list: the suffix has left it. */
+    GONE
   }
 
   /** A deed's standing, and {@link Deed#since} if the origin holds it. */
@@ -60,6 +66,36 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
       }
     }
     return new ListedDeeds(entries);
+  }
+
+  /** What a list that differs from this one at these suffixes needs to become equal. */
+  public ListedDeeds changesAt(Collection<Name> suffixes) {
+    NavigableMap<Name, Entry> changes = new TreeMap<>();
+    suffixes.forEach(
+        suffix -> changes.put(suffix, entries.getOrDefault(suffix, new Entry(Standing.GONE, 0))));
+    return new ListedDeeds(changes);
+  }
+
+  /** Takes this for changes, and makes them to a list. */
+  public ListedDeeds onTopOf(@Nullable ListedDeeds before) {
+    NavigableMap<Name, Entry> all = new TreeMap<>(entriesOf(before));
+    all.putAll(entries);
+    all.values().removeIf(entry -> entry.standing == Standing.GONE);
+    if (all.size() > MAX_ENTRIES) {
+      throw new MalformedException("a list has too many deeds");
+    }
+    return new ListedDeeds(all);
+  }
+
+  /** The suffixes at which two lists differ. */
+  public static Stream<Name> differences(@Nullable ListedDeeds one, @Nullable ListedDeeds other) {
+    return Stream.concat(entriesOf(one).keySet().stream(), entriesOf(other).keySet().stream())
+        .filter(
+            suffix -> !Objects.equals(entriesOf(one).get(suffix), entriesOf(other).get(suffix)));
+  }
+
+  private static Map<Name, Entry> entriesOf(@Nullable ListedDeeds deeds) {
+    return deeds == null ? Map.of() : deeds.entries;
   }
 
   /** Whether the list speaks for a name that the directory puts under this deed of its origin. */
