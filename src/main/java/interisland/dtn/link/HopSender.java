@@ -200,7 +200,7 @@ final class HopSender implements OutboundSession.Outcomes {
           : new Frame.Probe(false);
     }
     if (silent) {
-      Frame notice = notice(window, timing, now);
+      Frame notice = hold(timing, now) == Backlog.Hold.INVITED ? null : notice(window, timing, now);
       if (notice != null || shortHop) {
         return notice;
       }

@@ -101,7 +101,8 @@ class OrdersTest {
     relay.start(link, _ -> {});
     parties.at(0).begin(parties.newKey().privateText());
     parties.passDays(50);
-    for (Notice.Piece piece : Batches.cut(parties.book(0).log, 0)) {
+    StatementLog log = parties.book(0).log;
+    for (Notice.Piece piece : Batches.cut(0, log.end(), log.after(0))) {
       byte[] plain = new Notice(1, piece).toBytes();
       link.reader.accept(
           Packet.notice(
