@@ -23,7 +23,9 @@ import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,25 @@ class LocalZoneTest {
     world.run(30_000);
     assertThat(ask("shop", LAN)).isEqualTo("mine at 1");
     assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void afterARestoreItWaitsForResumeAndThenPassesItsLostSerials() {
+    addLocal("shop", REVERSE, "mine");
+    Path backup;
+    try (var pinned = world.await(machine("shop").gateway().cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+    update("shop", REVERSE, "mine", "lost");
+
+    var _ = world.site("shop").restoreClosed(backup, List.of(machine("shop")), 0, Map.of());
+    world.run(5000);
+    assertThat(ask("shop", REVERSE)).isEqualTo("MISS");
+    world.site("shop").resume();
+    update("shop", REVERSE, "mine", "again");
+
+    assertThat(ask("shop", REVERSE)).matches("again at [1-9][0-9]+");
+    assertThat(ask("hq", REVERSE)).isEqualTo("REFUSED");
   }
 
   @Test

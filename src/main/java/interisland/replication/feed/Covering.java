@@ -60,6 +60,7 @@ record Covering(Context context, Supplier<Registry> registry, Replicas replicas)
       }
     }
     context.suffixes().local().add(apex);
+    registry.get().claims.reassignSoon(); // ends the replies and repairs that were under way for it
   }
 
   private static Refusal conflict(Name apex, String cause) {
