@@ -3,6 +3,8 @@ package interisland.zone;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Entries as they were written to one table, in order, each after its length. Past {@link
@@ -10,9 +12,13 @@ import interisland.dns.Name;
  */
 final class WrittenEntries {
   /** The memory of this many names is fetched at once, so that their cache misses overlap. */
-  private static final int AHEAD = 32;
+  private static final int AHEAD = Prefetcher.WRITER_NAMES;
 
-  private ByteWriter kept = new ByteWriter(0);
+  /** A run is ended at this size, so that no long array has to grow. */
+  private static final int RUN_BYTES = 8 << 10;
+
+  private final List<ByteWriter> full = new ArrayList<>(0);
+  private ByteWriter last = new ByteWriter(0);
   private long bytes;
 
   long bytes() {
@@ -20,23 +26,39 @@ final class WrittenEntries {
   }
 
   void add(Node entry) {
-    if (hasRoom(entry.recordsTo() + 1)) {
-      kept.sized(entry.bytes(), 0, entry.recordsTo());
+    if (hasRoom(entry.recordsTo() + ByteWriter.varintBytes(entry.recordsTo()))) {
+      if (last.size() + entry.recordsTo() + Integer.BYTES > RUN_BYTES) {
+        full.add(last);
+        last = new ByteWriter(RUN_BYTES);
+      }
+      last.sized(entry.bytes(), 0, entry.recordsTo());
     }
   }
 
+  /** The later ones must not be used again. */
   void addAll(WrittenEntries later) {
-    if (hasRoom(later.bytes)) {
-      kept.raw(later.kept.array(), 0, later.kept.size());
+    if (!hasRoom(later.bytes)) {
+      return;
+    }
+    if (last.size() + later.bytes <= RUN_BYTES && later.full.isEmpty()) {
+      last.raw(later.last.array(), 0, later.last.size());
+    } else {
+      full.add(last);
+      full.addAll(later.full);
+      last = later.last;
     }
   }
 
   void write(ByteWriter out) {
-    out.sized(kept.array(), 0, kept.size());
+    out.varint(bytes);
+    for (ByteWriter run : full) {
+      out.raw(run.array(), 0, run.size());
+    }
+    out.raw(last.array(), 0, last.size());
   }
 
   /** Writes into a table the entries that {@link #write} put at this place in the bytes. */
-  static void redo(byte[] bytes, ByteReader in, TableWriter writer) {
+  static void redo(byte[] bytes, ByteReader in, TableWriter writer, Prefetcher prefetcher) {
     int end = in.count(in.remaining()) + in.position();
     Name apex = writer.latest().apex();
     int[] starts = new int[AHEAD];
@@ -51,7 +73,7 @@ final class WrittenEntries {
         starts[count] = in.skip(sizes[count]);
         hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], apex, name));
       }
-      writer.fetch(hashes, count);
+      prefetcher.fetchNames(writer.latest(), hashes, count);
       for (int i = 0; i < count; i++) {
         int length = Node.copyName(bytes, starts[i], apex, name);
         writer.latest().seek(name, 0, length, hashes[i], node);
@@ -64,8 +86,8 @@ final class WrittenEntries {
 
   private boolean hasRoom(long more) {
     bytes += more;
-    if (bytes > ZoneEditor.MAX_CHANGE_BYTES && kept.size() > 0) {
-      kept = new ByteWriter(0);
+    if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
+      full.clear();
     }
     return bytes <= ZoneEditor.MAX_CHANGE_BYTES;
   }

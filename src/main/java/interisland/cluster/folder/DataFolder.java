@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,13 @@ public final class DataFolder {
         new Replacement(
             disk,
             List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
+            List.of(
+                effects(),
+                SideJournal.mark(disk),
+                unchecked,
+                twins.folder(),
+                announced(),
+                Enrolment.folder(disk)));
   }
 
   /** The folder of a node that is not running. */
@@ -94,6 +101,16 @@ public final class DataFolder {
 
   public boolean isEmpty() {
     return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
+  }
+
+  /** The size of the stores' write-ahead logs, which a start writes again. */
+  public long recentBytes() {
+    return Stream.concat(
+            Stream.of(log), checkpoints().stream().map(each -> each.resolve(Checkpoint.STORE)))
+        .flatMap(store -> Folders.list(store).stream())
+        .filter(file -> file.toString().endsWith(".log"))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
   }
 
   public void checkWritable() {

@@ -58,6 +58,7 @@ public final class KeyedExchange implements SignedRequests {
   private final Transfers transfers;
   private final Notifications notifications;
   private final Loop loop;
+  private final TimedTurns turns;
   private final Clock clock;
   private final RandomGenerator random;
   private final AtomicLong busyBytes = new AtomicLong();
@@ -87,11 +88,16 @@ public final class KeyedExchange implements SignedRequests {
     this.updater = updater;
     this.transfers = transfers;
     this.loop = loop;
+    turns = new TimedTurns(loop);
     this.clock = clock;
   }
 
   @Override
   public CompletableFuture<?> handle(byte[] request, Replies replies) {
+    // A connection's client is slowed by its own window, and a datagram's by nothing.
+    if (!replies.overTcp() && turns.areLate() && opcode(request) == Opcode.UPDATE) {
+      return replies.send(bareReply(request, Rcode.SERVFAIL));
+    }
     return check(request, replies, replies.gatheredOn(loop), this::dispatch);
   }
 
@@ -151,7 +157,7 @@ public final class KeyedExchange implements SignedRequests {
               }
               return serve(new KeyedRequest(message, signer, needsNoKey, replies, release), work);
             },
-            loop)
+            turns)
         .thenCompose(done -> done)
         .whenComplete((_, _) -> release.run());
   }
