@@ -45,9 +45,9 @@ class IdleLinkTest {
     assertThat(alarms()).isEmpty();
   }
 
-  @Test
-  void aNameThatIsHeldOnDemandStaysFreshForUnderAMegabyteADay() {
-    long lightMs = 22 * MINUTE;
+  @ParameterizedTest
+  @ValueSource(longs = {1300, 22 * MINUTE})
+  void aNameThatIsHeldOnDemandStaysFreshForUnderAMegabyteADay(long lightMs) {
     open(lightMs, List.of());
     addWww();
     var desk = machine("mars").gateway().desk();
@@ -58,7 +58,7 @@ class IdleLinkTest {
     world.space.direction("earth", "mars").down = true;
     run(3 * MINUTE);
     world.space.direction("earth", "mars").down = false;
-    run(4 * lightMs);
+    run(Math.max(2 * MINUTE, 4 * lightMs));
     assertThat(lookUp().status()).isEqualTo(Answer.Status.OK);
     assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(lightMs + 70 * SECOND);
     assertThat(alarms()).isEmpty();

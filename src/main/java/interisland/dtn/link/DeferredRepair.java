@@ -33,7 +33,7 @@ final class DeferredRepair {
    * @param share the repairs that one packet earns
    */
   boolean isDue(Window window, long now, double share) {
-    long bytes = (long) unrepaired * BundleFraming.MAX_PACKET_BYTES;
+    long bytes = ((long) unrepaired) * BundleFraming.MAX_PACKET_BYTES;
     paying |=
         unrepaired >= MAX_PACKETS
             || window.sendingMs(bytes) >= MAX_DEFERRAL_MS

@@ -34,9 +34,9 @@ final class HopReceiver {
   private final BooleanSupplier full;
   private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
   private boolean probed;
-  private long pulsedAt;
+  private long rideAwaitedSince;
 
-  /** Whether a pulse of ours should soon leave, which the report on the neighbour's can ride on. */
+  /** Whether pulses were lately reported, so that the next report waits for a pulse of ours. */
   private boolean rideExpected;
 
   private int reportBytes;
@@ -77,8 +77,7 @@ final class HopReceiver {
 
   /** The report for a pulse of ours to carry, if one is owed. */
   Frame.@Nullable Report takeRider(long now) {
-    pulsedAt = now;
-    rideExpected = true;
+    awaitRide(now);
     return sessions.values().stream()
         .filter(each -> each.isOfPulses() && each.hasNews())
         .findFirst()
@@ -88,9 +87,14 @@ final class HopReceiver {
 
   /** Returns whether reports have just stopped waiting for a pulse of ours. */
   boolean giveUpRide(long now) {
-    boolean late = rideExpected && Math.abs(now - pulsedAt) >= PulseSender.RIDE_MS;
+    boolean late = rideExpected && Math.abs(now - rideAwaitedSince) >= PulseSender.RIDE_MS;
     rideExpected &= !late;
     return late;
+  }
+
+  private void awaitRide(long now) {
+    rideAwaitedSince = now;
+    rideExpected = true;
   }
 
   private boolean awaitsRide(InboundSession session) {
@@ -133,6 +137,9 @@ final class HopReceiver {
           && (session.hasNews() || !full.getAsBoolean())) {
         Frame.Report report = session.report(now, sparing);
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
+        if (session.isOfPulses()) {
+          awaitRide(now);
+        }
         return report;
       }
     }

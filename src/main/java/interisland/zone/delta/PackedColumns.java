@@ -20,8 +20,6 @@ final class PackedColumns {
   /** Bounds the time that a model takes to read one column. */
   private static final int MAX_MODELLED_BYTES = 1 << 17;
 
-  private static final int FORMAT = 2;
-
   private static final int PLAIN = 0;
   private static final int ZSTD = 1;
   private static final int FEW_VALUES = 2;
@@ -29,7 +27,10 @@ final class PackedColumns {
   /** The columns of a {@link TagModel} have no bytes of their own. Its code follows the last. */
   private static final int TAGS = 3;
 
-  private static final int FORMS = 4;
+  /** The first byte is how many bits name each column's form. */
+  private static final int MODELLED_FORM_BITS = 2;
+
+  private static final int WORTH_MODELLING = 5;
 
   private record Packed(int form, byte[] bytes) {
     Packed orShorter(int otherForm, byte[] other) {
@@ -50,7 +51,7 @@ final class PackedColumns {
     for (Column column : Column.values()) {
       byte[] plain = fields[column.ordinal()];
       Packed best = new Packed(PLAIN, plain).orShorter(ZSTD, zstd.apply(column, plain));
-      if (modelled && plain.length > FORMS && plain.length <= MAX_MODELLED_BYTES) {
+      if (modelled && plain.length >= WORTH_MODELLING && plain.length <= MAX_MODELLED_BYTES) {
         for (FewValues model : FewValues.candidates(plain)) {
           best = best.orShorter(FEW_VALUES, model.write(plain));
         }
@@ -62,10 +63,11 @@ final class PackedColumns {
     if (tags.length > 0) {
       TagModel.COLUMNS.forEach(column -> columns.put(column, new Packed(TAGS, new byte[0])));
     }
-    ByteWriter out = new ByteWriter().u8(FORMAT);
+    int formBits = modelled ? MODELLED_FORM_BITS : 1;
+    ByteWriter out = new ByteWriter().u8(formBits);
     columns.forEach(
         (column, packed) ->
-            out.varint((long) fields[column.ordinal()].length * FORMS + packed.form)
+            out.varint(((long) fields[column.ordinal()].length << formBits) | packed.form)
                 .raw(packed.bytes));
     return out.raw(tags).toBytes();
   }
@@ -85,27 +87,27 @@ final class PackedColumns {
 
   static byte[][] unpack(byte[] packed) {
     ByteReader in = new ByteReader(packed);
-    int format = in.u8();
-    if (format != FORMAT) {
-      throw new MalformedException("records are encoded in format " + format + ", not " + FORMAT);
+    int formBits = in.u8();
+    if (formBits < 1 || formBits > MODELLED_FORM_BITS) {
+      throw new MalformedException("records are encoded in the unknown format " + formBits);
     }
-    return Compression.run("a column does not decompress", () -> unpack(in));
+    return Compression.run("a column does not decompress", () -> unpack(in, formBits));
   }
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  private static byte[][] unpack(ByteReader in) {
+  private static byte[][] unpack(ByteReader in, int formBits) {
     byte[][] fields = new byte[Column.COUNT][];
     int room = MAX_BYTES;
     int tagColumns = 0;
     try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
       for (Column column : Column.values()) {
         long header = in.varint();
-        int form = (int) (header & (FORMS - 1));
+        int form = (int) (header & ((1 << formBits) - 1));
         if (header < 0
-            || header / FORMS > Math.min(room, form > ZSTD ? MAX_MODELLED_BYTES : room)) {
+            || header >> formBits > Math.min(room, form > ZSTD ? MAX_MODELLED_BYTES : room)) {
           throw new MalformedException("a column is too long");
         }
-        int length = (int) (header / FORMS);
+        int length = (int) (header >> formBits);
         room -= length;
         tagColumns += form == TAGS && TagModel.COLUMNS.contains(column) ? 1 : 0;
         fields[column.ordinal()] =
