@@ -91,6 +91,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private final PulseSender pulses;
   private final Copies copies;
+  private final QueuedHop queue = new QueuedHop();
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
   private @Nullable OutboundSession inherited;
@@ -159,6 +160,8 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
+    queue.watchConnection(timing, now, this::setSilent);
+    queue.prepare(sessions.values(), silent, timing, now);
     capped = capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
@@ -248,13 +251,16 @@ final class HopSender implements OutboundSession.Outcomes {
     schedule.passTime(window, now, timing.clock().speed());
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
-    if (silent
-        && Math.abs(now - probedAt)
-            >= Math.max(probePause(window, timing), cappedProbePause(window, now))) {
+    long pauseMs = Math.max(cappedProbePause(window, now), queue.probePauseMs(timing, now));
+    if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), pauseMs)) {
       probedAt = now;
+      queue.probeSent();
       return hold(timing, now) == Backlog.Hold.INVITED
           ? new Frame.Invitation()
           : new Frame.Probe(false);
+    }
+    if (timing.isQueued() && queue.isSpent()) {
+      return null;
     }
     if (silent) {
       Frame notice = hold(timing, now) == Backlog.Hold.INVITED ? null : notice(window, timing, now);
@@ -265,6 +271,9 @@ final class HopSender implements OutboundSession.Outcomes {
     Frame sizeProbe = size.probe();
     if (sizeProbe != null) {
       return sizeProbe;
+    }
+    if (timing.isQueued()) {
+      return queue.admits(isUrgent(), timing, now) ? source(window, timing, now) : null;
     }
     Frame copy = copies.next();
     if (copy != null) {
@@ -390,12 +399,15 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** Mission time until a copy or {@link #spare} repair may be due. */
   double waitMs(Window window, Timing timing) {
+    if (timing.isQueued()) {
+      return lanes.isEmpty() || silent ? Double.POSITIVE_INFINITY : 0;
+    }
     double spare = takesSpare(window, timing) ? schedule.waitMs() : Double.POSITIVE_INFINITY;
     return silent && timing.isShort() ? spare : Math.min(spare, copies.waitMs());
   }
 
   private boolean takesSpare(Window window, Timing timing) {
-    return !timing.isShort() && window.to().equals(neighbour);
+    return !timing.isShort() && !timing.isQueued() && window.to().equals(neighbour);
   }
 
   Stream<Span> spans() {
@@ -407,7 +419,7 @@ final class HopSender implements OutboundSession.Outcomes {
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
       session.report(report, now);
-      if (timing.isShort() && !isLone(session)) {
+      if (timing.isShort() && !timing.isQueued() && !isLone(session)) {
         session.giveUpGaps(report);
       }
     }
@@ -468,6 +480,11 @@ final class HopSender implements OutboundSession.Outcomes {
 
   boolean isSilent() {
     return silent;
+  }
+
+  /** Replies may never end, so only a turn of them counts. */
+  private boolean isUrgent() {
+    return isAwaited() && (replyRun < TURN || lanes.getFirst().priority() < Packet.REPLY_PRIORITY);
   }
 
   private boolean isAwaited() {
@@ -540,6 +557,9 @@ final class HopSender implements OutboundSession.Outcomes {
           released(lane, index.getAsLong(), index.getAsLong() + 1);
           return pulses.send(packet, now);
         }
+        if (timing.isQueued()) {
+          return unrepaired(lane, index.getAsLong(), packet, now);
+        }
         if (copies.leavesAlone(queued(), now)) {
           lastWasUncoded = false;
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
@@ -561,6 +581,13 @@ final class HopSender implements OutboundSession.Outcomes {
       released(lane, index.getAsLong(), index.getAsLong() + 1);
     }
     return null;
+  }
+
+  /** Urgent packets pass bulk in a queue, so they are timed in a session of their own. */
+  private Frame unrepaired(CustodyQueue lane, long index, byte[] packet, long now) {
+    queue.packetSent();
+    return (lane.priority() < Packet.BULK_PRIORITY ? lone : uncoded)
+        .sendUncoded(lane, index, packet, now);
   }
 
   /** How many packets leave before a lane is empty, as lanes of equal priority take turns. */

@@ -65,6 +65,7 @@ final class Neighbour {
       case Frame.SizeProbe(int probed) -> sizeToAnswer = probed;
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.News news -> outages.heard(name, news.outages());
+      case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
     }
   }

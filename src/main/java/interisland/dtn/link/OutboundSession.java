@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one session: its flights, and which of their symbols are unconfirmed. */
@@ -293,6 +294,15 @@ final class OutboundSession {
     return stripes.repair(
         endless
             && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+  }
+
+  /** The latest symbols are known to be still in a queue. */
+  void stillQueued(long now) {
+    advancedAt = now;
+  }
+
+  Stream<Flight> flights() {
+    return flights.values().stream();
   }
 
   long unconfirmed() {

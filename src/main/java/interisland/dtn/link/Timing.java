@@ -1,9 +1,11 @@
 package interisland.dtn.link;
 
 import interisland.base.time.MissionClock;
+import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.federation.plan.Plan;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
+import java.util.List;
 import java.util.Optional;
 
 /** What the plan says about the hop to one neighbour. Times are mission milliseconds. */
@@ -40,9 +42,11 @@ final class Timing {
   private final Topology topology;
   private final String neighbour;
   private final MissionClock clock;
+  private final AgentQueue agents;
   private Optional<Window> window = Optional.empty();
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
+  private Carrier carrier = Carrier.DATAGRAMS;
 
   /** The rate that the link was found to carry, if that is below the plan's. */
   private long realBitsPerSecond = Long.MAX_VALUE;
@@ -54,6 +58,7 @@ final class Timing {
     this.topology = topology;
     this.neighbour = neighbour;
     this.clock = clock;
+    this.agents = new AgentQueue(topology.routes().plan());
   }
 
   /** The open or next contact towards the neighbour, which may end at an agent. */
@@ -65,9 +70,30 @@ final class Timing {
       deepBytes = -1;
       Optional<Route> there = topology.between(topology.self(), neighbour, now);
       window = there.flatMap(topology::firstWindow);
+      agents.follow(there.map(Route::legs).orElse(List.of()));
       roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
     }
     return window;
+  }
+
+  /** What waits at the agents, if any, through which the {@link #window} at this time leads. */
+  AgentQueue agents(long now) {
+    var _ = window(now);
+    return agents;
+  }
+
+  /** Whether the last {@link #window}'s bundles are queued on their way, and so get no repair. */
+  boolean isQueued() {
+    return agents.hasAgents() || carrier != Carrier.DATAGRAMS;
+  }
+
+  /** What takes bundles over the first link, as the link last found it. */
+  Carrier carrier() {
+    return carrier;
+  }
+
+  void setCarrier(Carrier found) {
+    carrier = found;
   }
 
   /** Twice the time that the last {@link #window}'s datagrams travel. */
@@ -125,6 +151,7 @@ final class Timing {
   /** Whether the neighbour can tell us within moments what became of a packet that leaves now. */
   boolean isReportedPromptly(Window out, long now) {
     return isShort()
+        && !isQueued()
         && out.to().equals(neighbour)
         && out.endMs() - now > MARGIN_MS
         && wayBack(now)
@@ -157,8 +184,10 @@ final class Timing {
                     slowestPacket(there),
                     BundleFraming.MAX_PACKET_BYTES * 8000L / realBitsPerSecond)
             + PACKETS_BACK * slowestPacket(back);
-    long late = back(there.arrivalMs() + margin / 2).orElse(back).arrivalMs();
-    return Optional.of(new Answer(back.arrivalMs(), margin, late + margin / 2));
+    long arrival = Math.max(there.arrivalMs(), agents.arrivalMs(sentAt));
+    Route prompt = arrival == there.arrivalMs() ? back : back(arrival).orElse(back);
+    long late = back(arrival + margin / 2).orElse(prompt).arrivalMs();
+    return Optional.of(new Answer(prompt.arrivalMs(), margin, late + margin / 2));
   }
 
   MissionClock clock() {

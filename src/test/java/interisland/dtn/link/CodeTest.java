@@ -107,6 +107,7 @@ class CodeTest {
               Frame.Invitation _,
               Frame.News _,
               Frame.Query _,
+              Frame.Batch _,
               Frame.SizeProbe _,
               Frame.SizeAnswer _ ->
               inbound.report(0, false);
