@@ -34,6 +34,9 @@ final class Space {
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
 
+  /** What a connection takes. */
+  static final int LARGEST_BUNDLE = 40_000;
+
   private static final byte SOURCE_FRAME = 0x20;
   private static final byte LONE_FRAME = 0x29;
   private static final byte ONCE_FRAME = 0x2a;
@@ -54,6 +57,7 @@ final class Space {
     long largest;
     long refused;
 
+    ConvergenceLayer.Carrier carrier = ConvergenceLayer.Carrier.DATAGRAMS;
     boolean down;
     BooleanSupplier drop = () -> false;
   }
@@ -183,6 +187,16 @@ final class Space {
       }
 
       @Override
+      public Carrier carrier(String party) {
+        return direction(from, party).carrier;
+      }
+
+      @Override
+      public int largestBundle(String party) {
+        return LARGEST_BUNDLE;
+      }
+
+      @Override
       public double spareShare() {
         return spareShare;
       }
@@ -212,11 +226,14 @@ final class Space {
         recorded.add(datagram);
       }
       long now = clock.now() * 1000;
+      // A connection queues what a modem would drop.
+      int queueMicros =
+          direction.carrier == ConvergenceLayer.Carrier.DATAGRAMS ? 20_000 : 1_000_000;
       LinkModel.Fate fate =
           direction.model.offer(
               now,
               datagram.length,
-              (long) (20_000 * clock.speed()),
+              (long) (queueMicros * clock.speed()),
               at ->
                   ether.scheduleNanos(
                       (long) ((double) (at - now) * 1000 / clock.speed()),
