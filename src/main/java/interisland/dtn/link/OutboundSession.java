@@ -296,8 +296,9 @@ final class OutboundSession {
             && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
   }
 
-  /** The latest symbols are known to be still in a queue. */
+  /** The latest symbols and reports are known to be still in a queue. */
   void stillQueued(long now) {
+    reportedAt = now;
     advancedAt = now;
   }
 
