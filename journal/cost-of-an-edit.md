@@ -63,6 +63,24 @@ What is left is flat:
 | writing history | 8% |
 | decoding, merging, checking and copying, none over 5% | the rest |
 
+## All together
+
+These are from [three runs side by side](effects-weighed.md) on an idle machine, for a follower through a whole drain at 20,000 lookups a second. They include its tickets.
+
+| | before (330753c6) | after (c6fc8c97) | limit |
+|---|---|---|---|
+| bytes written for an edit | 576, 575, 579 | 264, 265, 264 | 56 to 125 |
+| the state loop, % of a core | 18.4, 17.4, 17.5 | 17.0, 16.1, 15.9 | 1.2 for the edits |
+| checkpoints | 3.7, 3.7, 3.2 | 2.6, 2.0, 1.7 | |
+| RocksDB's threads | 1.9, 1.8, 1.8 | under 0.4 | |
+| the whole gateway | 63.4, 62.4, 60.9 | 58.9, 57.6, 56.7 | 13 |
+
+That is about 1 µs less for an edit, where 2.3 were wanted. Filed history alone, under the old rule for checkpoints, wrote 320 bytes in one run; it also made checkpoints rarer, since its bytes weigh less.
+By calculation the 264 are 100 of zones, 70 of history, 35 of effects, and the log and the tickets.
+
+We feared that a small island would lose updates a second to its earlier checkpoints. In seven runs each of `bench/interfaces --tests updates --names 20000`, in turn on four busy cores, one zone took 26,000 to 45,000 before and 33,000 to 51,000 after.
+Ten zones took 30,000 to 55,000, and 32,000 to 44,000. That shows no difference. Checkpoints used 0.66 to 0.83 s of CPU before, and 0.72 to 0.75 after.
+
 ## Memory
 
 A gateway peaked at 485 MiB in one drain that was sampled every 5 s.
