@@ -98,6 +98,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [timelines](timelines.md) | telling a zone that was removed from one that a rollback forgot |
 | [retrying-a-stopped-zone](retrying-a-stopped-zone.md) | trying a failed transaction again without holding up other zones |
 | [resume](resume.md) | why a restored island starts closed, in place of finding its lost orders |
+| [local-zones](local-zones.md) | a zone that one island serves alone, under any name |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
 
@@ -109,6 +110,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [transport-in-the-log](transport-in-the-log.md) | how much of the transport the log holds |
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
+| [fleet-costs](fleet-costs.md) | silent sites, joins, and storing a change once for 2,000 sites |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
 | [pulses](pulses.md) | heartbeats outside the ordered stream |
 | [shared-letters](shared-letters.md) | one message for several islands |
@@ -125,6 +127,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [small-sites](small-sites.md) | an idle gateway's writes and wake-ups, and its memory on a small machine |
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
 | [footprint](footprint.md) | an idle node's memory |

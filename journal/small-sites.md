@@ -1,0 +1,44 @@
+# A gateway on a small machine
+
+An idle lone gateway wrote 198 MB a day and woke 73 times a second. Knot wrote 35 MB with an update a minute, and woke 3.6 times. With 60,000 names and 50,000 updates on one core, a gateway peaked at 239 MiB, and Knot at 60.
+All figures are single runs on a busy machine.
+
+## Writes
+
+The leader logged its clock every ten seconds, and each entry had the folder stamped again. A gateway with no peers now reports every five minutes, and before any command, so no command sees an old time. It wrote nothing in the two minutes measured.
+
+A long gap between reports is taken for a resumed snapshot, and begins a new run of the timeline. The gateway therefore still looks twice a second, and its report says whether it watched the whole gap pass.
+The cost is that a power cut can lose five minutes of elapsed time, in place of ten seconds.
+
+## Wake-ups
+
+| step | a second |
+|---|---|
+| before | 73 |
+| the state loop's polls slow to 500 ms after 11 s with no command; Raft and the fence beat once a second with no peer | 40 |
+| no refinement thread for G1 (20), idle locks sought every 10 s (4), and no look at links that do not exist | 26 |
+
+The target of five times Knot's, about 18, is missed. An earlier count by thread had about ten in the compilers, and two to four each in the Raft, link, ticket and state loops.
+
+G1's refinement thread refined 417 cards in a whole worst day at scale 0.1, all before one of 163 collections. So the pauses take on almost no work without it.
+
+One task counted turns to time abandoned uploads, and its test failed once turns slowed. It now reads the clock.
+
+**A site with a link gains less.** Heartbeats are logged every minute in each direction, and wake the polls. That was not measured.
+
+## Memory
+
+| step | peak, MiB |
+|---|---|
+| G1 | 239 |
+| the serial collector, with a young generation of 8 MiB | 205 |
+| no optimising compiler | 186 |
+| a quarter of RocksDB's buffers | 180 |
+| the start-up cache mapped without relocation (not taken) | 176 |
+| no start-up cache | 158 to 166 |
+
+At 5,000 lookups a second, a lookup cost 16.6 µs of CPU with these settings and 17.0 with G1 and both compilers. The highest rate was not compared.
+
+**The wrong guess** was that the serial collector suits 512 MiB too. It fills the whole heap before its first full collection, so a `zone add` of 500,000 names peaked at 441 MiB, against 289 with G1. Only machines of 256 MiB or less get it, with a smaller heap.
+
+That `zone add` still peaks at 279 MiB on such a machine, with a heap of 35% as with one of 50%. The gateway builds the zone once from the request and once from the log.
