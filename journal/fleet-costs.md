@@ -60,15 +60,15 @@ Each site had its own copy of a message in the outbox, and a custody row for eac
 - At most 128 sites' messages are in the log at once, so that updates pass between them.
 - A flush writes only the subscribers' rows that have changed.
 
-With 36 real sites, old and new ran in turn twice on a busy machine. The figures are for all three gateways, and the new build has every change of this file.
+With 36 real sites, old and new ran in turn three times on a busy machine. The figures are for all three gateways, and the new build has every change of this file.
 
 | | before | after |
 |---|---|---|
-| written for a burst of 6,000 edits, MB | 19.2, 17.2 | 9.7, 8.8 |
-| CPU for that burst, s | 6.1, 6.1 | 5.2, 6.7 |
-| written when 12 sites return at different serials, MB | 5.4, 5.5 | 6.8, 5.0 |
-| CPU for those returns, s | 6.1, 6.0 | 8.9, 6.2 |
-| a link's bytes for `party add` and `plan replace` | 5,024, 5,621 | 1,876, 2,064 |
+| written for a burst of 6,000 edits, MB | 19.2, 17.2, 17.1 | 9.7, 8.8, 8.9 |
+| CPU for that burst, s | 6.1, 6.1, 6.3 | 5.2, 6.7, 5.7 |
+| written when 12 sites return at different serials, MB | 5.4, 5.5, 4.9 | 6.8, 5.0, 5.2 |
+| CPU for those returns, s | 6.1, 6.0, 5.9 | 8.9, 6.2, 5.8 |
+| a link's bytes for `party add` and `plan replace` | 5,024, 5,621, 5,076 | 1,876, 2,064, 2,036 |
 
 The returns gained nothing. Each of those sites lacked less than two segments, so there was little to share.
 
