@@ -12,7 +12,7 @@ final class InboundSession {
   private static final int REPORT_BYTES = 1300;
 
   /** Each report repeats this many of the newest runs, in case earlier reports were lost. */
-  private static final int REPEATED_RUNS = 256;
+  static final int REPEATED_RUNS = 256;
 
   private static final int MAX_RUNS = 65_536;
 
@@ -46,6 +46,7 @@ final class InboundSession {
   private @Nullable Decoder decoder;
   private long floor;
   private long expected = -1;
+  private long seenAt;
   private long arrived;
   private long missed;
   private long unreported = Ranges.LIMIT;
@@ -75,6 +76,7 @@ final class InboundSession {
       missed--; // it was only overtaken
       arrived++;
     }
+    seenAt = sequence >= expected ? now : seenAt;
     expected = Math.max(expected, sequence + 1);
     take(source, now);
   }
@@ -89,6 +91,10 @@ final class InboundSession {
   void once(Frame.Source source, long now) {
     loneReports = 1;
     take(source, now);
+  }
+
+  boolean isOfPulses() {
+    return loneReports == 1;
   }
 
   boolean isLone() {
@@ -193,7 +199,13 @@ final class InboundSession {
     news = advanced && !part.isEmpty();
     reportedAt = now;
     return new Frame.Report(
-        session, arrived, missed, Math.min(unsaved.first(), part.first()), bytes);
+        session,
+        arrived,
+        missed,
+        Math.max(0, expected),
+        seenAt,
+        Math.min(unsaved.first(), part.first()),
+        bytes);
   }
 
   long reportedAt() {

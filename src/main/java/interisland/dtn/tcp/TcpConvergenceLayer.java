@@ -154,6 +154,12 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  /** A session keeps itself alive. */
+  @Override
+  public boolean needsKeepalives(String party) {
+    return !peers.containsKey(party) && datagrams.needsKeepalives(party);
+  }
+
   @Override
   public double spareShare() {
     return datagrams.spareShare();
