@@ -108,7 +108,9 @@ public final class Machine {
         new Gateway.Identity(
             site.name(),
             configured(),
-            site.machines().stream().map(Machine::configured).toList(),
+            site.machines().stream()
+                .map(each -> (each.member.equals(member) ? this : each).configured())
+                .toList(),
             site.secret,
             PRIVATE);
     running =

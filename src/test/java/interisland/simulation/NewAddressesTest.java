@@ -11,9 +11,14 @@ import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -24,6 +29,7 @@ class NewAddressesTest {
   private World world;
   private List<Machine> machines;
   private int names;
+  private int seed = 1;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
@@ -91,6 +97,85 @@ class NewAddressesTest {
     assertWell();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "true, 6"})
+  void aMachineThatAGatewayHasLeftMakesNoSecondMajority(boolean startsFirst, int draws) {
+    seed = draws;
+    Machine former = moveAndStartTheFormerMachine(startsFirst);
+    for (Machine one : List.of(former, machines.getFirst())) {
+      for (Machine other : machines.subList(1, 3)) {
+        one.site.lan.cut(one.address, other.address);
+        one.site.lan.cut(other.address, one.address);
+      }
+    }
+    world.run(5000);
+
+    boolean taken = update(machines.get(1)) || update(machines.getFirst());
+    Name newest = Name.of("n" + names + ".earth.");
+    List<Boolean> showsIt = new ArrayList<>();
+    for (Machine machine : Stream.concat(machines.stream(), Stream.of(former)).toList()) {
+      var _ =
+          machine
+              .gateway()
+              .fence()
+              .read()
+              .thenAccept(
+                  view ->
+                      showsIt.add(
+                          Lookup.answer(view.zones(), newest, Type.A, world.now()).status()
+                              == Answer.Status.OK));
+    }
+    world.run(1000);
+    assertThat(taken).isTrue();
+    assertThat(showsIt).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatAGatewayHasLeftOnlyRaisesAnAlarm(boolean startsFirst) {
+    Machine former = moveAndStartTheFormerMachine(startsFirst);
+    for (int i = 0; i < 100; i++) {
+      world.run(30);
+      assertThat(former.serves()).isFalse();
+      assertThat(machines.getLast().serves()).isTrue();
+      assertThat(machines.getFirst().alarms().active())
+          .extracting(Alarm::kind)
+          .containsExactly("peer-address");
+    }
+
+    former.kill();
+    world.run(3000);
+    assertWell();
+  }
+
+  /** The disk went with the last gateway. Its former machine got a new one, and kept its config. */
+  private Machine moveAndStartTheFormerMachine(boolean startsFirst) {
+    start(3);
+    Machine moved = machines.getLast();
+    machines.forEach(Machine::kill);
+    moved.address = "elsewhere:1";
+    machines.forEach(Machine::start);
+    assertWell();
+    Machine former = new Machine(moved.site, 2);
+    moved.kill(); // another gateway must lead, or nobody would refill the former machine
+    world.run(2000);
+    if (startsFirst) {
+      machines.forEach(Machine::kill);
+      machines.subList(0, 2).forEach(Machine::start);
+    }
+    for (Machine machine : startsFirst ? List.of(former, moved) : List.of(moved, former)) {
+      machine.start();
+      world.run(5000);
+    }
+    return former;
+  }
+
+  private boolean update(Machine machine) {
+    Rr record = new Rr(Name.of("n" + ++names + ".earth."), Type.A, 60, new byte[4]);
+    var update = List.of(new Transaction(EARTH, List.of(), List.of(record)));
+    return world.await(machine.gateway().updater().apply(update)).count() == 1;
+  }
+
   private boolean isRefilled(Machine machine) {
     return machine.gateway().cluster().status().condition() == Condition.RECOVERING;
   }
@@ -99,9 +184,7 @@ class NewAddressesTest {
   private void assertWell() {
     assertThat(world.runUntil(() -> machines.stream().allMatch(Machine::serves), 5000)).isTrue();
     for (Machine machine : machines) {
-      Rr record = new Rr(Name.of("n" + ++names + ".earth."), Type.A, 60, new byte[4]);
-      var update = List.of(new Transaction(EARTH, List.of(), List.of(record)));
-      assertThat(world.await(machine.gateway().updater().apply(update)).count()).isOne();
+      assertThat(update(machine)).isTrue();
     }
     world.run(2000);
     for (Machine machine : machines) {
@@ -115,7 +198,7 @@ class NewAddressesTest {
     String text = "$ORIGIN earth.\n$TTL 60\n@ SOA ns root 1 60 60 60 60\n@ NS ns.test.\n";
     List<OwnZone> zones = List.of(new OwnZone(ZoneFiles.parse(text, "zone"), World.DAY));
     var earth = new Blueprint.Island("earth", nodes, List.of(EARTH), zones, List.of(), true);
-    world = new World(new Blueprint().island(earth), 1).start();
+    world = new World(new Blueprint().island(earth), seed).start();
     machines = world.site("earth").machines();
     assertWell();
   }

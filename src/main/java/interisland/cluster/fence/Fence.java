@@ -66,7 +66,7 @@ public final class Fence implements Views {
 
   /** The randomness must differ at each start, as it is what makes an old reply worthless. */
   public Fence(
-      String self,
+      Member self,
       Function<Member, String> addresses,
       Loop loop,
       FenceNetwork network,

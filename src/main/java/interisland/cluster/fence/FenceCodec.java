@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes, authenticates and reads the messages of a node that counts. One thread owns each. */
 final class FenceCodec {
   private static final byte VERSION = 1;
-  private static final int HEADER_BYTES = 2 + 6 * Long.BYTES;
+  private static final int HEADER_BYTES = 2 + 6 * Long.BYTES + Integer.BYTES;
   private static final int TAG_BYTES = 16;
   private static final FenceMessage.Kind[] KINDS = FenceMessage.Kind.values();
 
@@ -24,12 +24,13 @@ final class FenceCodec {
 
   byte[] write(FenceMessage.Kind kind, long channel, long number, long position, byte[] body) {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length + TAG_BYTES);
-    out.put(VERSION).put(kind.code).putLong(register.selfId).putLong(channel).putLong(number);
+    out.put(VERSION).put(kind.code).putLong(register.selfId).putInt(register.selfPlace);
+    out.putLong(channel).putLong(number);
     out.putLong(position).putLong(register.built()).putLong(register.sealed()).put(body);
     return out.put(tag(out.array(), out.position())).array();
   }
 
-  /** Null for anything that a node of this island did not write. */
+  /** Null for anything that a node of this island did not write, or wrote in the wrong place. */
   @Nullable FenceMessage read(byte[] datagram) {
     int end = datagram.length - TAG_BYTES;
     if (end < HEADER_BYTES
@@ -39,11 +40,15 @@ final class FenceCodec {
       return null;
     }
     ByteBuffer in = ByteBuffer.wrap(datagram).position(2);
+    long sender = in.getLong();
+    if (register.isMisplaced(sender, in.getInt())) {
+      return null;
+    }
     for (FenceMessage.Kind kind : KINDS) {
       if (kind.code == datagram[1]) {
         return new FenceMessage(
             kind,
-            in.getLong(),
+            sender,
             in.getLong(),
             in.getLong(),
             in.getLong(),

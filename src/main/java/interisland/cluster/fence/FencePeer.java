@@ -6,7 +6,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** What this node knows of another. Safety rests on none of it. Any thread may use it. */
+/**
+ * What this node knows of another. Safety rests only on its name and address. Any thread may use
+ * it.
+ */
 final class FencePeer {
   /** Counted in beats, not time, so that a pause of this node condemns no other. */
   private static final int SILENT_AFTER_BEATS = 6;
@@ -36,6 +39,10 @@ final class FencePeer {
   static long idOf(String name) {
     byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
     return Name.hash(bytes, 0, bytes.length);
+  }
+
+  static int placeOf(String address) {
+    return address.hashCode();
   }
 
   String address() {

@@ -51,6 +51,7 @@ final class Register {
   private record Change(long position, List<Member> before) {}
 
   final long selfId;
+  final int selfPlace;
 
   private final String self;
   private final Function<Member, String> addresses;
@@ -80,10 +81,11 @@ final class Register {
   private volatile boolean caughtUp;
 
   /** The task runs, under the lock, when there is a new view or a new offer. */
-  Register(String self, Function<Member, String> addresses, LongSupplier clock, Runnable moved) {
-    this.self = self;
+  Register(Member self, Function<Member, String> addresses, LongSupplier clock, Runnable moved) {
+    this.self = self.name();
     this.addresses = addresses;
-    this.selfId = FencePeer.idOf(self);
+    this.selfId = FencePeer.idOf(self.name());
+    this.selfPlace = FencePeer.placeOf(addresses.apply(self));
     this.clock = clock;
     this.moved = moved;
   }
@@ -230,6 +232,23 @@ final class Register {
         reconsider();
       }
     }
+  }
+
+  /**
+   * Whether a message has a peer's name, but was written elsewhere than at that peer's address. Two
+   * machines that counted as one member could make two majorities.
+   */
+  boolean isMisplaced(long sender, int place) {
+    boolean named = false;
+    for (FencePeer peer : peers) {
+      if (peer.id == sender) {
+        if (FencePeer.placeOf(peer.address()) == place) {
+          return false;
+        }
+        named = true;
+      }
+    }
+    return named;
   }
 
   /** Takes in what any message says of its sender. Returns the sender, if it is a peer. */

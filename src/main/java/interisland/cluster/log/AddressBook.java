@@ -45,9 +45,12 @@ public final class AddressBook {
     configured = List.copyOf(members);
   }
 
-  /** Notes where a peer says that it is, and returns whether it may speak from there. */
+  /**
+   * Notes where a peer says that it is, and returns whether it may speak from there. Once it has
+   * spoken from where the config puts it, whatever runs at its first address is another machine.
+   */
   public boolean heard(Member peer, String address) {
-    if (address.equals(peer.address())) {
+    if (address.equals(peer.address()) && !hasMoved(peer)) {
       moved.remove(peer);
     } else if (configured.contains(new Member(peer.name(), address))) {
       moved.put(peer, address);
@@ -55,5 +58,10 @@ public final class AddressBook {
       return false;
     }
     return true;
+  }
+
+  private boolean hasMoved(Member peer) {
+    String known = moved.get(peer);
+    return known != null && configured.contains(new Member(peer.name(), known));
   }
 }

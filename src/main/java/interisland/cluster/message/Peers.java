@@ -39,6 +39,9 @@ public final class Peers {
     Incarnation incarnation = Incarnation.NONE;
     @Nullable Hello hello;
     long heardNanos;
+
+    /** When a message in its name last came from an address that is not believed. */
+    @Nullable Long strayNanos;
   }
 
   private final Member self;
@@ -119,6 +122,7 @@ public final class Peers {
       return false;
     }
     Peer peer = known.computeIfAbsent(sender, _ -> new Peer());
+    long heardBefore = peer.heardNanos;
     if (isNew) {
       peer.heardNanos = environment.raft().nanos();
     }
@@ -133,6 +137,11 @@ public final class Peers {
       return false;
     }
     if (isNew && !addresses.heard(sender, envelope.address())) {
+      peer.strayNanos = peer.heardNanos;
+      if (peer.hello != null) {
+        // Another machine must not keep the member's last greeting current.
+        peer.heardNanos = heardBefore;
+      }
       environment
           .alarms()
           .raise(
@@ -140,6 +149,10 @@ public final class Peers {
               sender.name(),
               "it speaks from %s; if it has moved there, say so under [members] in the config of %s"
                   .formatted(envelope.address(), self.name()));
+      return false;
+    }
+    if (!envelope.address().equals(addresses.of(sender))) {
+      // A machine that was refused above has hung up.
       return false;
     }
     if (!envelope.receiver().equals(self)) {
@@ -158,9 +171,17 @@ public final class Peers {
     }
     if (message instanceof Hello hello) {
       peer.hello = hello;
-      clearAlarms(sender);
+      environment.alarms().clear(FOREIGN, sender.name());
+      if (!isImpersonated(peer)) {
+        environment.alarms().clear(AlarmKind.PEER_ADDRESS, sender.name());
+      }
     }
     return true;
+  }
+
+  private boolean isImpersonated(Peer peer) {
+    return peer.strayNanos != null
+        && (environment.raft().nanos() - peer.strayNanos) / 1_000_000 < REACHABLE_MS;
   }
 
   private void clearAlarms(Member peer) {
@@ -186,7 +207,8 @@ public final class Peers {
         .entrySet()
         .removeIf(
             entry -> {
-              boolean gone = silentMs(entry.getValue()) > FORGET_MS;
+              boolean gone =
+                  silentMs(entry.getValue()) > FORGET_MS && !isImpersonated(entry.getValue());
               if (gone) {
                 clearAlarms(entry.getKey());
               }

@@ -96,8 +96,7 @@ public final class Gateway {
     Member self = Enrolment.of(environment.disk(), identity.self());
     cluster = new ClusterNode(self, identity.seeds(), environment, checkpoints);
     fence =
-        new Fence(
-            self.name(), cluster.addresses()::of, ports.fenceLoop(), ports.fenceNetwork(), fork());
+        new Fence(self, cluster.addresses()::of, ports.fenceLoop(), ports.fenceNetwork(), fork());
     var borrowed =
         new IslandState.Surroundings(
             environment.state(), ports.background(), environment.clock(), environment.alarms());

@@ -55,7 +55,7 @@ final class FenceIsland {
       this.name = name;
       fence =
           new Fence(
-              name,
+              new Member(name, name),
               Member::address,
               host,
               (to, bytes) -> send(name, to, bytes),

@@ -265,6 +265,42 @@ class FenceTest {
         .isGreaterThanOrEqualTo(shown);
   }
 
+  /** Of the five, only c still knows what b, c and d showed, and it is cut off. */
+  @Test
+  void twoNodesThatStartTogetherDoNotVouchForEachOther() {
+    FenceIsland five = new FenceIsland(1, "a", "b", "c", "d", "e");
+    for (String out : List.of("a", "e")) {
+      List.of("b", "c", "d").forEach(in -> five.cutLinks.addAll(List.of(in + out, out + in)));
+    }
+    long shown = five.commit();
+    CompletableFuture<View> first = five.node("c").fence.readAtLeast(shown);
+    five.scheduler.runFor(300);
+    assertThat(first.resultNow().position()).isEqualTo(shown);
+
+    five.cutLinks.clear();
+    List.of("a", "b", "d", "e")
+        .forEach(name -> five.cutLinks.addAll(List.of(name + "c", "c" + name)));
+    for (String name : List.of("b", "d")) {
+      five.node(name).host.kill();
+    }
+    for (int i = 0; i < 100; i++) {
+      five.commit();
+    }
+    for (String name : List.of("b", "d")) {
+      FenceIsland.Node restarted = five.start(name);
+      restarted.applyMicros = 100_000_000;
+      restarted.askForFloor(five.node("a"));
+    }
+
+    List<Long> seen = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      var _ = five.node("a").fence.read().thenAccept(view -> seen.add(view.position()));
+      five.scheduler.runFor(10);
+    }
+    assertThat(five.node("b").joined || five.node("d").joined).isFalse();
+    assertThat(seen).isNotEmpty().allMatch(position -> position >= shown);
+  }
+
   @Test
   void aNodeWithOnlyAFloorRefusesAtOnceWhenNoPeerHasAView() {
     FenceIsland.Node restarted = restartWithoutAView("a");
@@ -334,7 +370,11 @@ class FenceTest {
     for (String founding : List.of("tharsis 1", "tharsis 2")) {
       Fence fence =
           new Fence(
-              "b", Member::address, island.world, (to, bytes) -> sent.add(bytes), new Random(1));
+              new Member("b", "b"),
+              Member::address,
+              island.world,
+              (to, bytes) -> sent.add(bytes),
+              new Random(1));
       fence.publish(island.log.getFirst());
       fence.useSecret("secret".getBytes(StandardCharsets.UTF_8));
       fence.join(founding);

@@ -76,7 +76,7 @@ final class SocketIsland implements AutoCloseable {
 
     Node(String name, String listen, Access access, TcpListener.Limits limits) throws IOException {
       voters.add(new Member(name, "127.0.0.1:" + port.address().getPort()));
-      fence = new Fence(name, Member::address, loop, port, new SecureRandom());
+      fence = new Fence(voters.getLast(), Member::address, loop, port, new SecureRandom());
       port.start(fence);
       Transfers transfers = new Transfers(fence, ledger, (_, _) -> false, stateLoop, stateLoop);
       SignedRequests exchange =
