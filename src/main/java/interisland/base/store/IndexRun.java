@@ -25,6 +25,9 @@ final class IndexRun {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final long MIXER = 0xbf58476d1ce4e5b9L;
 
+  /** A hash that several entries have is in its filter a second time, with these bits flipped. */
+  private static final long REPEATED = 0xa5a5a5L << PLACE_BITS;
+
   final long first;
   final long end;
 
@@ -81,6 +84,11 @@ final class IndexRun {
         && ((bits(hash, 0) & ~filter[at]) | (bits(hash, 1) & ~filter[at + 1])) == 0;
   }
 
+  /** False only if no two entries have this hash. */
+  boolean mayRepeat(long hash) {
+    return mayHave(hash ^ REPEATED);
+  }
+
   /** Writes all the entries of one group, which are given oldest first. */
   void write(int group, Longs entries) {
     long[] filter = new long[2 * Math.ceilDiv(entries.size() * FILTER_BITS[tier], 2 * Long.SIZE)];
@@ -89,17 +97,25 @@ final class IndexRun {
     for (int i = 0; i < entries.size(); i++) {
       long entry = entries.get(i);
       buckets[bucketOf(entry) % FAN].add(entry);
-      if (filter.length > 0) {
-        int at = place(entry, filter.length);
-        filter[at] |= bits(entry, 0);
-        filter[at + 1] |= bits(entry, 1);
-      }
     }
     for (int i = 0; i < FAN; i++) {
+      if (filter.length > 0) {
+        fill(filter, buckets[i].toArray());
+      }
       putUnlessEmpty(
           keys.bucket(tier, number, group * FAN + i), buckets[i].toBytes(0, buckets[i].size()));
     }
     putUnlessEmpty(keys.filter(tier, number, group), Longs.write(filter, 0, filter.length));
+  }
+
+  private static void fill(long[] filter, long[] entries) {
+    Arrays.sort(entries);
+    for (int i = 0; i < entries.length; i++) {
+      long hash = i > 0 && matches(entries[i - 1], entries[i]) ? entries[i] ^ REPEATED : entries[i];
+      int at = place(hash, filter.length);
+      filter[at] |= bits(hash, 0);
+      filter[at + 1] |= bits(hash, 1);
+    }
   }
 
   private void putUnlessEmpty(byte[] key, byte[] value) {

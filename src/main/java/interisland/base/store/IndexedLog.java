@@ -27,8 +27,9 @@ public final class IndexedLog {
   }
 
   IndexedLog(Store store, LogKeys keys, int segmentBits) {
-    pages = new LogPages(store, keys);
-    index = new LogIndex(store, keys, segmentBits);
+    Neighbours neighbours = new Neighbours();
+    pages = new LogPages(store, keys, neighbours);
+    index = new LogIndex(store, keys, segmentBits, neighbours);
   }
 
   /** The place of the next record. */
@@ -37,16 +38,15 @@ public final class IndexedLog {
   }
 
   /**
-   * Appends a record, which is not empty.
+   * Appends a record.
    *
-   * @param hashes to find it by; their top bits must be even, whatever a client sends
+   * @param hashes one or more to find it by, the first most quickly; their top bits must be even,
+   *     whatever a client sends
    */
   public synchronized void add(byte[] record, long... hashes) {
-    if (record.length == 0) {
-      throw new IllegalArgumentException("an empty record would count as removed");
-    }
+
     index.add(pages.end(), hashes);
-    pages.add(record);
+    pages.add(record, hashes[0]);
   }
 
   /** Null if the record was removed. */
@@ -55,9 +55,7 @@ public final class IndexedLog {
   }
 
   public synchronized void remove(long place) {
-    if (pages.get(place) == null) {
-      throw new IllegalStateException("record " + place + " was already removed");
-    }
+
     pages.remove(place);
     index.removed(place);
   }

@@ -23,6 +23,7 @@ final class LogIndex {
   private final int segmentBits;
   private final LiveSegments live;
   private final NewestEntries newest;
+  private final Neighbours neighbours;
 
   // For each tier, how many runs were ever finished, and how many groups of the next are written.
   private final long[] finished = new long[IndexRun.TIERS];
@@ -31,7 +32,8 @@ final class LogIndex {
   /** The finished runs that are not merged and still have records, oldest first. */
   private Map<RunId, IndexRun> runs = Map.of();
 
-  LogIndex(Store store, LogKeys keys, int segmentBits) {
+  LogIndex(Store store, LogKeys keys, int segmentBits, Neighbours neighbours) {
+    this.neighbours = neighbours;
     this.store = store;
     this.keys = keys;
     this.segmentBits = segmentBits;
@@ -76,8 +78,11 @@ final class LogIndex {
    */
   long[] find(long hash, long from, int limit) {
     Longs places = new Longs();
+    long known = neighbours.find(hash);
     for (IndexRun run : runs.values()) {
-      if (run.end > from && places.size() < limit && run.mayHave(hash)) {
+      if (known >= run.first && known < run.end && !run.mayRepeat(hash)) {
+        offer(places, known, from, limit);
+      } else if (run.end > from && places.size() < limit && run.mayHave(hash)) {
         for (long entry : run.bucket(run.bucketOf(hash))) {
           if (IndexRun.matches(entry, hash)) {
             offer(places, run.first + (entry & IndexRun.PLACE_MASK), from, limit);

@@ -2,7 +2,9 @@ package interisland.base.store;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,13 +13,15 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of an {@link IndexedLog}, 64 to a page. A full page is written once. Removing a
- * record sets a bit, and the page is deleted with its last record. The log's lock guards it.
+ * The records of an {@link IndexedLog}, 64 to a page, each after the top of its first hash. A full
+ * page is written once. Removing a record sets a bit, and the page is deleted with its last record.
+ * The log's lock guards it.
  */
 final class LogPages {
   private static final int PAGE_RECORDS = Long.SIZE;
   private static final int CACHED_PAGES = 128;
   private static final int MAX_UNSAVED_MASKS = 4096;
+  private static final int HASH_BYTES = (Long.SIZE - IndexRun.PLACE_BITS) / Byte.SIZE;
   private static final long ALL = -1;
   private static final byte[] BLANK = {};
 
@@ -33,6 +37,7 @@ final class LogPages {
 
   private final Store store;
   private final LogKeys keys;
+  private final Neighbours neighbours;
   private final SequencedMap<Long, Leaf> cached = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Long, Long> unsavedMasks = new HashMap<>();
 
@@ -42,7 +47,8 @@ final class LogPages {
   private boolean openChanged;
   private long end;
 
-  LogPages(Store store, LogKeys keys) {
+  LogPages(Store store, LogKeys keys, Neighbours neighbours) {
+    this.neighbours = neighbours;
     this.store = store;
     this.keys = keys;
     byte[] row = store.get(keys.end());
@@ -57,9 +63,14 @@ final class LogPages {
     return end;
   }
 
-  void add(byte[] record) {
+  void add(byte[] record, long hash) {
     openChanged = true;
-    open.add(record);
+    open.add(
+        ByteBuffer.allocate(HASH_BYTES + record.length)
+            .putInt((int) (hash >>> Integer.SIZE))
+            .put((byte) (hash >>> IndexRun.PLACE_BITS))
+            .put(record)
+            .array());
     if (++end % PAGE_RECORDS == 0) {
       long page = end / PAGE_RECORDS - 1;
       store.put(keys.records(page), Items.write(new ByteWriter(4096), open));
@@ -70,6 +81,11 @@ final class LogPages {
 
   /** Null if it was removed. */
   byte @Nullable [] get(long place) {
+    byte[] stored = stored(place);
+    return stored == null ? null : Arrays.copyOfRange(stored, HASH_BYTES, stored.length);
+  }
+
+  private byte @Nullable [] stored(long place) {
     int slot = (int) (place % PAGE_RECORDS);
     if (isOpen(place)) {
       return open.get(slot).length == 0 ? null : open.get(slot);
@@ -79,6 +95,9 @@ final class LogPages {
   }
 
   void remove(long place) {
+    if (stored(place) == null) {
+      throw new IllegalStateException("record " + place + " was already removed");
+    }
     int slot = (int) (place % PAGE_RECORDS);
     if (isOpen(place)) {
       open.set(slot, BLANK);
@@ -117,9 +136,20 @@ final class LogPages {
     Leaf leaf = cached.get(page);
     if (leaf == null) {
       leaf = load(page);
+      noteNeighbours(page, leaf);
       cache(page, leaf);
     }
     return leaf;
+  }
+
+  private void noteNeighbours(long page, Leaf leaf) {
+    for (long left = ~leaf.removed; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      ByteBuffer stored = ByteBuffer.wrap(leaf.records.get(slot));
+      long hash =
+          (long) stored.getInt() << Integer.SIZE | (stored.get() & 0xffL) << IndexRun.PLACE_BITS;
+      neighbours.note(hash, page * PAGE_RECORDS + slot);
+    }
   }
 
   private Leaf load(long page) {

@@ -108,14 +108,14 @@ public final class Origin {
 
   /** Makes a name outstanding. A further waiter may move it up, until it has been requested. */
   public Wanted ask(Name name, Turn turn, boolean newWaiter) {
-    byte[] row = store.probe(key(name));
-    if (row == null) {
+    Wanted before = wanted(name);
+    if (before == null) {
       NameCount.add(store, 1);
       return queue(name, counted(name, turn));
     }
-    Wanted before = Wanted.read(row);
+
     if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
-      recent.note(name, before);
+
       return before;
     }
     Turn best = before.turn.best(turn);
@@ -136,19 +136,24 @@ public final class Origin {
     queue(name, again);
   }
 
-  /** Null unless the name is outstanding. Any thread may call. */
-  public @Nullable Wanted wanted(Name name) {
-    byte[] row = store.peek(key(name));
-    return row == null ? null : Wanted.read(row);
+  /** Null unless the name is outstanding. */
+  @Nullable Wanted wanted(Name name) {
+    Wanted wanted = recent.find(name);
+    byte[] row = wanted == null ? store.probe(key(name)) : null;
+    return row == null ? wanted : remember(name, row);
   }
 
-  /** The request of an outstanding name, or null. It is for forecasts, and any thread may call. */
+  private Wanted remember(Name name, byte[] row) {
+    Wanted wanted = Wanted.read(row);
+    recent.note(name, wanted);
+    return wanted;
+  }
+
+  /** The request of an outstanding name, or null. Any thread may call. */
   public @Nullable Fetch fetchOf(Name name) {
-    Fetch known = recent.find(island, name);
-    if (known != null) {
-      return known;
-    }
-    Wanted wanted = wanted(name);
+    Wanted known = recent.find(name);
+    byte[] row = known == null ? store.peek(key(name)) : null;
+    Wanted wanted = row == null ? known : Wanted.read(row);
     return wanted == null ? null : Fetch.of(island, wanted);
   }
 
@@ -205,6 +210,9 @@ public final class Origin {
       NameCount.add(store, -1);
       if (wanted.waiters > 0) {
         backlog.leave(wanted.shared().level(), wanted.sentAt);
+      }
+      if (backlog.open() == 0) {
+        recent.clear();
       }
     }
   }
@@ -279,8 +287,9 @@ public final class Origin {
   }
 
   private Wanted put(Name name, Wanted wanted) {
-    store.put(key(name), wanted.toBytes());
-    recent.note(name, wanted);
+    byte[] row = wanted.toBytes();
+    store.put(key(name), row);
+    remember(name, row);
     return wanted;
   }
 
