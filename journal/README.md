@@ -15,6 +15,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lookup-in-java](lookup-in-java.md) | Java's share of a lookup, change by change |
 | [lookup-speed](lookup-speed.md) | the rate for each core, the fence's cost, and TCP |
 | [overload](overload.md) | staying on time near saturation |
+| [queues-by-wait](queues-by-wait.md) | the storm of retries with slow rounds, and updates past capacity |
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
@@ -52,6 +53,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [failover](failover.md) | silence after a fault |
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |
+| [effects-weighed](effects-weighed.md) | effects against a plain replay and a fetch |
+| [floor-before-view](floor-before-view.md) | counting in the fence, and passing lookups on, before a gateway has a view |
+| [member-addresses](member-addresses.md) | members at new addresses, and host names |
 | [forgetful-disks](forgetful-disks.md) | a node whose disk comes back old or empty |
 | [lone-audit](lone-audit.md) | a lone gateway checks its zones against their digests |
 | [comparing-states](comparing-states.md) | finding a member whose state differs |
@@ -86,6 +90,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [real-histories](real-histories.md) | link bytes for real and lifelike zones |
 | [feed-segment-size](feed-segment-size.md) | how large a segment is |
 | [applying-a-backlog](applying-a-backlog.md) | applying 3 million edits faster |
+| [cost-of-an-edit](cost-of-an-edit.md) | history written once, rarer checkpoints, and what an edit still costs |
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |
 | [deeds](deeds.md) | letting only its holder give a suffix away |

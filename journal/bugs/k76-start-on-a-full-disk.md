@@ -22,7 +22,18 @@ K76. Found by reading the manual.
 
 **Cost.** Such a start writes those copies outside the data folder, in a private folder that it deletes at once. Where both places are `noexec` or full, it needs the room as before.
 
-**Still open.** With no room at all, or in an island that cannot write, it answers nothing. A start copies its store's recent writes, which can take some megabytes, and joins the fence only behind a new log entry. That entry is what shows that its view is no older than one it gave before the restart, and a lone gateway cannot even elect itself without a write. Answering would need a second way to start, with stores that are only read and a log that is replayed without Raft. That was not tried. `simulation.KnownBugsTest.aGatewayThatStartsWithNoRoomAtAllAnswersLookups` shows it.
+## With no room at all
+
+**Cause.** A start copies its store's recent writes, and joins the fence only behind a new log entry. That entry is what shows that its view is no older than one it gave before, and a lone gateway cannot even elect itself without a write.
+
+**Fix.** A running gateway holds that room in a file, and a start on a full disk deletes the file. The other way is a second kind of start, with stores that are only read and a log that is replayed without Raft.
+That would serve only an island of one, and was not built.
+
+**Test.** `FullDiskIT.gatewaysThatStartWithNothingFreeAnswer`, for one gateway and for three at once.
+
+**Cost.** 3 MiB of disk, and twice the stores' write-ahead logs.
+
+**Still open.** A gateway that has used its reserve, and starts again with nothing free, answers nothing. `simulation.KnownBugsTest.aGatewayThatStartsWithNoRoomAtAllAnswersLookups` shows it.
 
 ## What the independent checks tried
 

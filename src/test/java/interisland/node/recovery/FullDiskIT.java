@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import interisland.base.health.Refusal;
 import interisland.tools.lab.Endpoints;
+import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,13 @@ class FullDiskIT {
       """
       until [ $(df -k --output=used data | tail -1) -lt 8192 ]; do sleep 0.1; done &&
       fallocate -l $(($(df -k --output=avail data | tail -1) - 4096))K data/ballast
+      """;
+
+  /** A first run lasts until the test removes a file. Then every byte of the disk is taken. */
+  private static final String RUN_AND_LEAVE_NOTHING =
+      """
+      touch running && { "$0" node "$1" & } && while [ -e running ]; do sleep 0.1; done &&
+      kill -9 $! && { wait $!; sleep 1; cat /dev/zero >data/ballast; touch filled; }
       """;
 
   private static final String NOT_CURRENT = "cannot prove that it is current";
@@ -132,6 +140,66 @@ class FullDiskIT {
       Process process = restartOnTmpfs(drill, "tharsis-1", LEAVE_FOUR_MEGABYTES);
       drill.await("tharsis-1", "before.tharsis.", "ok");
       assertThat(process.isAlive()).isTrue();
+    }
+  }
+
+  @Test
+  void ordersThatFreeRoomWorkOnANearlyFullDiskAndAreListed() throws Exception {
+    try (Drill drill = Drill.up("full-disk-orders", 1, 1)) {
+      Process process = restartOnTmpfs(drill, "tharsis-1", "true");
+      drill.await("tharsis-1", "clinic.tharsis.", "ok");
+      String data = "/proc/" + process.pid() + "/root" + drill.data("tharsis-1");
+      eventually(
+          () -> {
+            if (!drill.alarms("tharsis-1").contains("disk-")) {
+              Shell.run("fallocate", "-l", "8M", data + "/ballast" + System.nanoTime()).ok();
+              Thread.sleep(1000);
+            }
+            assertThatThrownBy(() -> drill.add("tharsis-1", "n" + System.nanoTime() + ".tharsis."))
+                .hasMessageContaining("disk");
+          });
+      for (String order :
+          List.of(
+              "names drop .",
+              "dismiss earth",
+              "backup " + drill.file("backup"),
+              "zone remove tharsis.")) {
+        drill.lab().command(List.of(order.split(" ", -1)), "--island=tharsis").ok();
+      }
+      eventually(
+          () ->
+              assertThat(drill.lab().command("orders", "--island=tharsis").ok())
+                  .containsPattern("zones/remove zone=tharsis. +done"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void gatewaysThatStartWithNothingFreeAnswer(int count) throws Exception {
+    try (Drill drill = Drill.alone("no-room-at-start-" + count, count)) {
+      List<String> nodes =
+          drill.lab().endpoints().island("earth").stream().map(Endpoints.Node::name).toList();
+      List<Process> processes = new ArrayList<>();
+      try {
+        for (String node : nodes) {
+          processes.add(restartOnTmpfs(drill, node, RUN_AND_LEAVE_NOTHING));
+          RunningLab.eventually(() -> drill.add(node, node + ".earth."));
+        }
+        for (String node : nodes) {
+          Files.delete(drill.file(node).resolve("running"));
+        }
+        for (String node : nodes) {
+          RunningLab.eventually(() -> assertThat(drill.file(node).resolve("filled")).exists());
+        }
+        for (String node : nodes) {
+          drill.await(node, nodes.getLast() + ".earth.", "ok");
+        }
+      } finally {
+        for (Process process : processes) {
+          process.descendants().forEach(ProcessHandle::destroyForcibly);
+          process.destroyForcibly();
+        }
+      }
     }
   }
 
