@@ -212,7 +212,7 @@ public final class BatchingIssuer implements TicketIssuer {
     private boolean judge(Miss miss) {
       TicketRequest application = miss.application();
       byte[] fingerprint = terms.ids().fingerprint(application);
-      Ticket ticket = TicketStore.latest(replica.store(), fingerprint);
+      Ticket ticket = TicketStore.latest(replica.store(), terms.flat(), fingerprint);
       boolean pending = ticket != null && !ticket.answered() && ticket.number() <= terms.issued();
       if (ticket != null && pending && tickets.standing.covers(ticket)) {
         repeat(miss, ticket);
@@ -242,7 +242,9 @@ public final class BatchingIssuer implements TicketIssuer {
       if (!ticket.question().confirm()) {
         repeats.note(miss.key(), pending, loop);
         // An answer that came in between had nothing to forget.
-        Ticket again = TicketStore.get(replica.store(), ticket.number());
+        Ticket again =
+            TicketStore.latest(
+                replica.store(), terms.flat(), terms.ids().fingerprint(miss.application()));
         if (again == null || again.answered()) {
           repeats.forget(miss.application());
         }

@@ -24,13 +24,15 @@ final class Counts {
   final InboxNumbers numbers;
 
   private final Store store;
+  private final FlatTickets flat;
   private final Tallies issued;
   private final Tallies inboxSizes;
   private final Tallies answeredToSecrets;
   private long sweptAt;
   private byte[] cursor = FIRST;
 
-  Counts(Store store, long salt) {
+  Counts(Store store, long salt, FlatTickets flat) {
+    this.flat = flat;
     this.store = store;
     numbers = new InboxNumbers(store);
     issued = new Tallies(store, TicketTable.ISSUED, salt);
@@ -52,7 +54,7 @@ final class Counts {
 
   /** The same for any thread. It may be out by the command that is being applied. */
   long peekPending(byte[] address) {
-    long given = issued.peek(address);
+    long given = issued.peek(address) + flat.countOf(address);
     return given == 0
         ? 0
         : Math.max(0, given - inboxSizes.peek(address) - answeredToSecrets.peek(address));
@@ -60,7 +62,7 @@ final class Counts {
 
   /** How many tickets an address was given, for whichever inbox. */
   long issuedTo(byte[] address) {
-    return issued.get(address);
+    return issued.get(address) + flat.countOf(address);
   }
 
   /** The last place in an inbox. {@link #numbers} gives its seq. */

@@ -103,6 +103,12 @@ final class Resolution {
 
   /** Replies go first: a look at a subtree must not ask again for a name whose reply is queued. */
   void resolveSlice() {
+    if (isDue() && ticketStore.flat.size() > 0) {
+      ticketStore.indexSome();
+      if (ticketStore.flat.size() > 0) {
+        return;
+      }
+    }
     for (int left = SLICE; left > 0 && isDue(); ) {
       boolean exact = !names.isEmpty();
       StoredQueue queue = exact ? names : subtrees;

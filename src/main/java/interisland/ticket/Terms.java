@@ -13,6 +13,7 @@ record Terms(
     Era era,
     TicketIds ids,
     Counts counts,
+    FlatTickets flat,
     long issued,
     long open,
     long names,

@@ -23,6 +23,7 @@ final class TicketStore {
 
   final TicketIds ids;
   final Counts counts;
+  final FlatTickets flat;
   private final Store store;
   private final StoredQueue answered;
   private long issued;
@@ -32,7 +33,8 @@ final class TicketStore {
     this.store = store;
     ids = new TicketIds(store, secret);
     answered = new StoredQueue(store, TicketTable.ANSWERED.key().toBytes());
-    counts = new Counts(store, new ByteReader(Sha256.of(secret, secret)).u64());
+    flat = new FlatTickets(store);
+    counts = new Counts(store, new ByteReader(Sha256.of(secret, secret)).u64(), flat);
     byte[] totals = store.get(TOTALS);
     if (totals != null) {
       ByteReader in = new ByteReader(totals);
@@ -62,11 +64,12 @@ final class TicketStore {
   }
 
   void saveTotals() {
+    flat.save();
     store.put(TOTALS, new ByteWriter().varint(issued).varint(open).toBytes());
   }
 
   @Nullable Ticket get(long number) {
-    return get(store, number);
+    return flat.has(number) ? flat.get(number) : get(store, number);
   }
 
   /** Any thread may call. */
@@ -82,7 +85,8 @@ final class TicketStore {
       if (number <= 0 || number > issued) {
         number = first(store.get(latestKey(Arrays.copyOf(block, TicketIds.INDEX_BYTES))));
       }
-      Ticket ticket = get(number);
+      Ticket ticket =
+          number == 0 ? flat.find(Arrays.copyOf(block, TicketIds.INDEX_BYTES)) : get(number);
       if (ticket != null && ids.id(ticket).equalsIgnoreCase(id)) {
         return ticket;
       }
@@ -92,12 +96,14 @@ final class TicketStore {
 
   /** The newest ticket of the requester and question with this fingerprint. */
   @Nullable Ticket latest(byte[] fingerprint) {
-    return get(number(store.probe(latestKey(fingerprint))));
+    Ticket fresh = flat.find(fingerprint);
+    return fresh != null ? fresh : get(number(store.probe(latestKey(fingerprint))));
   }
 
   /** The same for any thread. */
-  static @Nullable Ticket latest(Store store, byte[] fingerprint) {
-    return get(store, number(store.peek(latestKey(fingerprint))));
+  static @Nullable Ticket latest(Store store, FlatTickets flat, byte[] fingerprint) {
+    Ticket fresh = flat.find(fingerprint);
+    return fresh != null ? fresh : get(store, number(store.peek(latestKey(fingerprint))));
   }
 
   /** The stamp is as in {@link Ticket}, and {@code renewed} says that there is a latest. */
@@ -105,6 +111,28 @@ final class TicketStore {
       TicketRequest application, byte[] fingerprint, boolean renewed, long stamp, Name awaited) {
     Ticket ticket = new Ticket(++issued, stamp, application, awaited, 0, false);
     open++;
+    if (renewed || !ticket.isDerived()) {
+      while (flat.size() > 0) {
+        indexSome();
+      }
+      index(ticket, fingerprint, renewed);
+    } else {
+      flat.add(ticket, fingerprint);
+      if (flat.size() > FlatTickets.MAX_TICKETS) {
+        indexSome();
+      }
+    }
+    return ticket;
+  }
+
+  /** Gives the oldest flat tickets their own rows. */
+  void indexSome() {
+    synchronized (flat) {
+      flat.take(1024).forEach(each -> index(each.ticket(), each.fingerprint(), false));
+    }
+  }
+
+  private void index(Ticket ticket, byte[] fingerprint, boolean renewed) {
     store.put(key(ticket.number()), ticket.toBytes());
     byte[] latestKey = latestKey(fingerprint);
     ByteWriter numbers = new ByteWriter().varint(ticket.number());
@@ -114,8 +142,7 @@ final class TicketStore {
     }
     store.put(latestKey, numbers.toBytes());
     store.put(waitingKey(ticket), ticket.toWaitingBytes());
-    counts.issue(application);
-    return ticket;
+    counts.issue(ticket.application());
   }
 
   /** Makes a pending ticket wait for the next name of its chain. */
@@ -128,6 +155,9 @@ final class TicketStore {
   }
 
   void answer(Ticket ticket, boolean homeless, long now) {
+    while (flat.has(ticket.number())) {
+      indexSome();
+    }
     TicketRequest application = ticket.application();
     long seq = counts.answer(application);
     long number = ticket.number();

@@ -43,7 +43,9 @@ enum TicketTable {
   /** The epoch that began with the last restore. */
   RESTORED,
   /** The last ticket that was issued before an operator dropped names. */
-  UNPINNED;
+  UNPINNED,
+  /** The number of a command's last ticket, to its {@link FlatTickets}. */
+  FLAT;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
   ByteWriter key() {

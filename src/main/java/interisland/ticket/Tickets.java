@@ -308,6 +308,7 @@ public final class Tickets implements StateModule<TicketCommand> {
             era,
             ids,
             ticketStore.counts,
+            ticketStore.flat,
             issued,
             open,
             partials.names(),
