@@ -13,6 +13,7 @@ from harness.machine import BENCH, CACHE, Failure, note
 
 ON_DEMAND_ZONE = "archive."
 ON_DEMAND_NAMES = 200_000
+NEW_NAMES = 3_000_000
 HOSTS = 30_000
 UNIFORM_LOOKUPS = 4_000_000
 ABSENT_SHARE = 0.1
@@ -93,6 +94,13 @@ class Workload:
 
     def misses(self) -> Path:
         return self.derived_text("misses.txt", lambda: (f"{n} A" for n in self.on_demand_records))
+
+    def new_names(self) -> Path:
+        """So many absent names of the zone on demand that few are missed twice."""
+        return self.derived_text(
+            "new-names.txt",
+            lambda: (f"n{hash((n, 1)):x}.{ON_DEMAND_ZONE} A" for n in range(NEW_NAMES)),
+        )
 
     def lookups(self, uniform: bool) -> Path:
         zipf = self.folder / "queries.txt"
