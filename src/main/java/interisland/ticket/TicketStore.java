@@ -251,14 +251,8 @@ final class TicketStore {
   }
 
   private static @Nullable Ticket newest(IndexedLog log, long hash, Predicate<Ticket> isSought) {
-    long[] places = log.find(hash, 0, Integer.MAX_VALUE);
-    for (int i = places.length - 1; i >= 0; i--) {
-      Ticket ticket = get(log, places[i]);
-      if (ticket != null && isSought.test(ticket)) {
-        return ticket;
-      }
-    }
-    return null;
+    IndexedLog.Entry entry = log.findNewest(hash, record -> isSought.test(Ticket.read(0, record)));
+    return entry == null ? null : Ticket.read(entry.place(), entry.record());
   }
 
   private static @Nullable Ticket get(IndexedLog log, long place) {

@@ -51,6 +51,6 @@ enum TicketTable {
   }
 
   IndexedLog log(Store store) {
-    return new IndexedLog(store, Keyspace.TICKET, code);
+    return new IndexedLog(store, key().toBytes());
   }
 }

@@ -2,6 +2,7 @@ package interisland.base.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +19,20 @@ public final class IndexedLog {
   /** A record, and its place. Places count the records ever added, from 0. */
   public record Entry(long place, byte[] record) {}
 
+  private final Neighbours neighbours = new Neighbours();
   private final LogPages pages;
   private final LogIndex index;
 
-  /** It takes that table, and the {@linkplain Keyspace#FILED filed} one of the same number. */
-  public IndexedLog(Store store, Keyspace keyspace, int table) {
-    this(store, new LogKeys(keyspace, table), SEGMENT_BITS);
+  /**
+   * It takes the keys under the prefix, in that table and in the {@linkplain Keyspace#FILED filed}
+   * one of the same number.
+   */
+  public IndexedLog(Store store, byte[] prefix) {
+    this(store, new LogKeys(prefix), SEGMENT_BITS);
   }
 
   IndexedLog(Store store, LogKeys keys, int segmentBits) {
-    Neighbours neighbours = new Neighbours();
+
     pages = new LogPages(store, keys, neighbours);
     index = new LogIndex(store, keys, segmentBits, neighbours);
   }
@@ -66,6 +71,28 @@ public final class IndexedLog {
    */
   public synchronized long[] find(long hash, long from, int limit) {
     return index.find(hash, from, limit);
+  }
+
+  /** The record with this hash that passes a test, which at most one may do. Null if none does. */
+  public synchronized @Nullable Entry findOnly(long hash, Predicate<byte[]> test) {
+    long known = neighbours.find(hash);
+    Entry near = known == Neighbours.UNKNOWN ? null : newest(new long[] {known}, test);
+    return near != null ? near : findNewest(hash, test);
+  }
+
+  /** The newest record with this hash that passes a test, or null. */
+  public synchronized @Nullable Entry findNewest(long hash, Predicate<byte[]> test) {
+    return newest(index.find(hash, 0, Integer.MAX_VALUE), test);
+  }
+
+  private @Nullable Entry newest(long[] places, Predicate<byte[]> test) {
+    for (int i = places.length - 1; i >= 0; i--) {
+      byte[] record = pages.get(places[i]);
+      if (record != null && test.test(record)) {
+        return new Entry(places[i], record);
+      }
+    }
+    return null;
   }
 
   /** The first records from one place up to, and not including, another. */

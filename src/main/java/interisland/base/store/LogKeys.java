@@ -7,7 +7,7 @@ import interisland.base.codec.ByteWriter;
  * its table. Those that are written once are in the {@linkplain Keyspace#FILED filed} table of the
  * same number.
  */
-record LogKeys(Keyspace keyspace, int table) {
+record LogKeys(byte[] prefix) {
   /** The number of records ever added, and those after the last full page. */
   byte[] end() {
     return changing(0).toBytes();
@@ -51,10 +51,12 @@ record LogKeys(Keyspace keyspace, int table) {
   }
 
   private ByteWriter changing(int kind) {
-    return keyspace.key(table).u8(kind);
+    return new ByteWriter().raw(prefix).u8(kind);
   }
 
   private ByteWriter filed(int kind) {
-    return keyspace.key(Keyspace.FILED + table).u8(kind);
+    ByteWriter key = changing(kind);
+    key.array()[1] = (byte) (Keyspace.FILED + prefix[1]);
+    return key;
   }
 }

@@ -9,7 +9,6 @@ import java.util.Arrays;
  */
 final class NewestEntries {
   private static final int ROW_ENTRIES = 128;
-  private static final int SLOT_BITS = 13;
 
   final Longs entries = new Longs();
 
@@ -17,7 +16,7 @@ final class NewestEntries {
   private final LogKeys keys;
 
   // These count entries from 1: the last of each slot, and the one before each entry in its slot.
-  private final int[] last = new int[1 << SLOT_BITS];
+  private int[] last = new int[16];
   private final Longs before = new Longs();
 
   private int saved;
@@ -36,8 +35,15 @@ final class NewestEntries {
 
   void add(long entry) {
     entries.add(entry);
-    before.add(last[slot(entry)]);
-    last[slot(entry)] = entries.size();
+    if (entries.size() > last.length) {
+      last = new int[2 * last.length];
+      before.clear();
+    }
+    while (before.size() < entries.size()) {
+      int slot = slot(entries.get(before.size()));
+      before.add(last[slot]);
+      last[slot] = before.size();
+    }
   }
 
   /** The entries with this hash, newest first. */
@@ -69,8 +75,8 @@ final class NewestEntries {
     Arrays.fill(last, 0);
   }
 
-  private static int slot(long hash) {
-    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
+  private int slot(long hash) {
+    return (int) (hash >>> IndexRun.PLACE_BITS) & (last.length - 1);
   }
 
   private byte[] key(int firstEntry) {

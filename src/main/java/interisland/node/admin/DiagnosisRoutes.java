@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -110,9 +109,9 @@ public final class DiagnosisRoutes implements RouteGroup {
                         failing ? "failing at the resolver" : "asked of the resolver",
                         failing ? "unknown" : "now")));
     for (Party party : island.directory().federation().parties()) {
-      byte[] next = null;
-      for (boolean first = true; found.size() <= limit && (first || next != null); first = false) {
-        byte[] from = next;
+      long next = 0;
+      for (boolean first = true; found.size() <= limit && (first || next != 0); first = false) {
+        long from = next;
         next =
             Call.await(
                     CompletableFuture.supplyAsync(
@@ -140,9 +139,8 @@ public final class DiagnosisRoutes implements RouteGroup {
   }
 
   /** Adds one page, on the state loop. */
-  private AwaitedName.Some addAwaited(
-      String origin, byte @Nullable [] from, Name under, List<Pending> found) {
-    AwaitedName.Some page = AwaitedName.read(island.state().store(), origin, from, NAMES_AT_ONCE);
+  private AwaitedName.Some addAwaited(String origin, long from, Name under, List<Pending> found) {
+    AwaitedName.Some page = island.partials().awaited(origin, from, NAMES_AT_ONCE);
     for (AwaitedName each : page.names()) {
       if (each.name().isWithin(under)) {
         String state =

@@ -1,7 +1,13 @@
 package interisland.node.convert;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.dns.Name;
 import interisland.node.gateway.Island;
+import interisland.replication.partial.ask.Outstanding;
+import interisland.replication.partial.wire.PartialTable;
 import java.util.List;
 
 /**
@@ -9,6 +15,11 @@ import java.util.List;
  * change, so every held or outstanding name is asked for again, and ages until it is confirmed.
  */
 final class RequestsStep implements Step {
+  private static final int ORIGINS = 0;
+
+  /** It had a row for each origin and outstanding name. */
+  static final int OUTSTANDING = 1;
+
   /** The tables of an origin: its askers, their subscriptions, and their queued requests. */
   private static final List<Integer> SERVING =
       List.of(9, 10, 11, 12, 13, 14, 22, 23, 24, 25, 26, 27, 31);
@@ -22,6 +33,19 @@ final class RequestsStep implements Step {
     for (List<Integer> tables : List.of(SERVING, UNDER_WAY)) {
       tables.forEach(table -> next.store().deletePrefix(Keyspace.PARTIAL.key(table).toBytes()));
     }
+    for (Page.Row origin : old.table(Keyspace.PARTIAL, ORIGINS)) {
+      byte[] salt = new ByteWriter().varint(old.time()).varint(old.position()).toBytes();
+      next.store().put(origin.key(), salt);
+      moveToLog(next.store(), PartialTable.read(origin.key()).text());
+    }
+    next.store().deletePrefix(Keyspace.PARTIAL.key(OUTSTANDING).toBytes());
+  }
+
+  private static void moveToLog(Store store, String origin) {
+    Outstanding log = new Outstanding(store, origin);
+    byte[] prefix = Keyspace.PARTIAL.key(OUTSTANDING).text(origin).toBytes();
+    Page.walk(store, prefix, row -> log.add(Name.fromWire(row.key(), prefix.length), row.value()));
+    log.flush();
   }
 
   @Override

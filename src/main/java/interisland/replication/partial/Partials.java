@@ -14,11 +14,11 @@ import interisland.replication.feed.FeedListener;
 import interisland.replication.feed.Feeds;
 import interisland.replication.partial.ask.Arrival;
 import interisland.replication.partial.ask.Asking;
+import interisland.replication.partial.ask.AwaitedName;
 import interisland.replication.partial.ask.Expectations;
 import interisland.replication.partial.ask.Fetch;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.ask.Misses;
-import interisland.replication.partial.ask.NameCount;
 import interisland.replication.partial.ask.Origin;
 import interisland.replication.partial.ask.PartialListener;
 import interisland.replication.partial.serve.Answering;
@@ -367,9 +367,16 @@ public final class Partials implements StateModule<PartialCommand> {
         fetch.origin(), origin, fetch.sentAt(), fetch.level(), fetch.number(), 0);
   }
 
+  /**
+   * Some of the names that are outstanding at an origin, oldest first. The first page is from 0.
+   */
+  public AwaitedName.Some awaited(String island, long from, int limit) {
+    return AwaitedName.read(asking.find(island), from, limit);
+  }
+
   /** How many names are held on demand, or outstanding. */
   public long names() {
-    return NameCount.get(replica.store());
+    return holdings.count.get();
   }
 
   /** How many names this island has ever requested. Any thread may call. */

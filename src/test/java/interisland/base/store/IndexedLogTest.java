@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexedLogTest {
-  private static final LogKeys KEYS = new LogKeys(Keyspace.TICKET, 18);
+  private static final LogKeys KEYS = new LogKeys(Keyspace.TICKET.key(18).toBytes());
 
   /** So small that 65,536 records fill a run of the last tier. */
   private static final int SEGMENT_BITS = 4;
@@ -111,7 +111,7 @@ class IndexedLogTest {
   @Test
   void recordsShareRowsWhichGoWithTheLastOfThem() {
     Store store = new MemoryStore();
-    IndexedLog log = new IndexedLog(store, Keyspace.TICKET, 18);
+    IndexedLog log = new IndexedLog(store, KEYS.prefix());
     int count = 10 << 12;
     for (int i = 0; i < count; i++) {
       log.add(record(i), hash(i));

@@ -110,9 +110,14 @@ class LinkStepsTest {
           .isEqualTo(made.old().zones().confirmedAt(ZoneInfo.replySource("earth")));
       assertThat(after.info().withheld()).isFalse();
 
-      assertThat(rows(made.store(), PartialTable.OUTSTANDING.key()))
+      ByteWriter awaited = Keyspace.PARTIAL.key(RequestsStep.OUTSTANDING).text("earth");
+      assertThat(made.island().partials().awaited("earth", 0, 1000).names())
+          .map(each -> each.name())
           .isNotEmpty()
-          .hasSameSizeAs(rows(made.old().store(), PartialTable.OUTSTANDING.key()));
+          .isEqualTo(
+              rows(made.old().store(), awaited).stream()
+                  .map(row -> Name.fromWire(row.key(), awaited.size()))
+                  .toList());
       assertThat(rows(made.store(), PartialTable.TO_ASK_AGAIN.key("earth")))
           .map(row -> new String(row.value(), ISO_8859_1))
           .anyMatch(review -> review.contains("OUTSTANDING"))

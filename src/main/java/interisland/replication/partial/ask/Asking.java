@@ -1,5 +1,6 @@
 package interisland.replication.partial.ask;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Stalls;
 import interisland.base.store.Page;
@@ -79,13 +80,14 @@ public final class Asking {
   public void reload() {
     requestsSent = Origin.requestsSent(replica.store());
     origins.clear();
+    holdings.count.reload();
     drafts.clear();
     Page.walk(
         replica.store(),
         PartialTable.ORIGINS.key().toBytes(),
         row -> {
           String island = PartialTable.read(row.key()).text();
-          origins.put(island, new Origin(replica, island));
+          origins.put(island, new Origin(replica, island, holdings.count));
         });
   }
 
@@ -117,6 +119,7 @@ public final class Asking {
 
   public void flush() {
     origins.values().forEach(Origin::flush);
+    holdings.count.flush();
   }
 
   public void suffixesMoved() {
@@ -210,8 +213,10 @@ public final class Asking {
     return origins.computeIfAbsent(
         island,
         _ -> {
-          replica.store().put(PartialTable.ORIGINS.key(island).toBytes(), new byte[0]);
-          return new Origin(replica, island);
+          byte[] salt =
+              new ByteWriter().varint(replica.time()).varint(replica.position()).toBytes();
+          replica.store().put(PartialTable.ORIGINS.key(island).toBytes(), salt);
+          return new Origin(replica, island, holdings.count);
         });
   }
 

@@ -1,5 +1,7 @@
 package interisland.replication.partial.ask;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
@@ -7,15 +9,14 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.ask.Holdings.Holding;
-import interisland.replication.partial.ask.Origin.Wanted;
 import interisland.replication.partial.wire.Comparison;
 import interisland.replication.partial.wire.NameRequest;
-import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.Turn;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ final class AskingAgain {
     DOUBTED
   }
 
+  /**
+   * For outstanding names, the prefix and the start are instead two places in their log: its end
+   * and the next.
+   */
   private record Review(Scope scope, byte[] prefix, byte[] from) {
     boolean isOfHeldNames() {
       return scope != Scope.OUTSTANDING;
@@ -52,13 +57,20 @@ final class AskingAgain {
   }
 
   void begin(Origin origin, Scope scope) {
-    byte[] prefix =
-        switch (scope) {
-          case HELD, LOST -> Holdings.PREFIX;
-          case OUTSTANDING -> PartialTable.OUTSTANDING.key(origin.island).toBytes();
-          case DOUBTED -> Repairs.prefix(origin);
-        };
-    begin(origin, scope, prefix);
+    switch (scope) {
+      case HELD, LOST -> begin(origin, scope, Holdings.PREFIX);
+      case DOUBTED -> begin(origin, scope, Repairs.prefix(origin));
+      case OUTSTANDING -> {
+        long end = origin.outstanding.end();
+        if (!origin.outstanding.read(0, end, 1).isEmpty()) {
+          origin.reviews.add(Cbor.encode(new Review(scope, bytes(end), bytes(0))));
+        }
+      }
+    }
+  }
+
+  private static byte[] bytes(long place) {
+    return new ByteWriter().varint(place).toBytes();
   }
 
   void begin(Origin origin, Scope scope, Name apex) {
@@ -91,9 +103,8 @@ final class AskingAgain {
       return;
     }
     Review review = first(origin);
-    Page page = Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
-    page.rows().forEach(row -> ask(origin, review, row));
-    byte[] next = page.next();
+    byte[] next =
+        review.isOfHeldNames() ? askForRows(origin, review) : askForOutstanding(origin, review);
     if (next == null) {
       origin.reviews.dropFirst();
     } else {
@@ -101,13 +112,27 @@ final class AskingAgain {
     }
   }
 
+  /** No request leaves meanwhile, so no name changes its place. Returns where to go on, or null. */
+  private static byte @Nullable [] askForOutstanding(Origin origin, Review review) {
+    List<Outstanding.Listed> names =
+        origin.outstanding.read(
+            new ByteReader(review.from).varint(),
+            new ByteReader(review.prefix).varint(),
+            NAMES_AT_ONCE);
+    names.forEach(each -> origin.askAgain(each.name(), each.wanted()));
+    return names.size() < NAMES_AT_ONCE ? null : bytes(names.getLast().place() + 1);
+  }
+
+  private byte @Nullable [] askForRows(Origin origin, Review review) {
+    Page page = Page.read(replica.store(), review.from, Store.after(review.prefix), NAMES_AT_ONCE);
+    page.rows().forEach(row -> ask(origin, review, row));
+    return page.next();
+  }
+
   private void ask(Origin origin, Review review, Page.Row row) {
     Scope scope = review.scope;
     byte[] prefix = review.prefix;
-    if (scope == Scope.OUTSTANDING) {
-      Wanted wanted = Wanted.read(row.value());
-      origin.askAgain(Name.fromWire(row.key(), prefix.length), wanted);
-    } else if (scope == Scope.DOUBTED) {
+    if (scope == Scope.DOUBTED) {
       Name apex = Name.fromWire(row.key(), Repairs.prefix(origin).length);
       compare(origin, apex, Repairs.Doubt.of(row.value()));
     } else {

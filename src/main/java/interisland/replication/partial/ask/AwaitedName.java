@@ -1,9 +1,6 @@
 package interisland.replication.partial.ask;
 
-import interisland.base.store.Page;
-import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.replication.partial.wire.PartialTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param sentAt the mission time of its request, or 0 while that is queued
  */
 public record AwaitedName(Name name, long sentAt) {
-  /** A page, and where the next starts, or null after the last. */
-  public record Some(List<AwaitedName> names, byte @Nullable [] next) {}
+  /** A page, and where the next starts, or 0 after the last. */
+  public record Some(List<AwaitedName> names, long next) {}
 
-  /** Reads one origin's, on the state loop. The first page starts from null. */
-  public static Some read(Store store, String origin, byte @Nullable [] from, int limit) {
-    byte[] prefix = PartialTable.OUTSTANDING.key(origin).toBytes();
-    Page page = Page.read(store, from == null ? prefix : from, Store.after(prefix), limit);
+  /** Reads an origin's, if it was ever asked, on the state loop. */
+  public static Some read(@Nullable Origin origin, long from, int limit) {
+    List<Outstanding.Listed> page =
+        origin == null ? List.of() : origin.outstanding.read(from, Long.MAX_VALUE, limit);
     return new Some(
-        page.rows().stream()
-            .map(
-                row ->
-                    new AwaitedName(
-                        Name.fromWire(row.key(), prefix.length),
-                        Origin.Wanted.read(row.value()).sentAt()))
-            .toList(),
-        page.next());
+        page.stream().map(each -> new AwaitedName(each.name(), each.wanted().sentAt())).toList(),
+        page.size() < limit ? 0 : page.getLast().place() + 1);
   }
 }

@@ -67,10 +67,12 @@ public final class Holdings {
     }
   }
 
+  public final NameCount count;
   private final Store store;
 
   public Holdings(Store store) {
     this.store = store;
+    count = new NameCount(store);
   }
 
   public @Nullable Holding get(HeldName held) {
@@ -82,7 +84,7 @@ public final class Holdings {
   public void put(HeldName held, String origin, long now) {
     Holding before = get(held);
     if (before == null) {
-      NameCount.add(store, 1);
+      count.add(1);
     }
     Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;
     store.put(key(held), new Holding(held, now, origin, stage).value());
@@ -95,14 +97,17 @@ public final class Holdings {
   }
 
   public void remove(HeldName held) {
-    NameCount.delete(store, key(held));
+    if (get(held) != null) {
+      store.delete(key(held));
+      count.add(-1);
+    }
   }
 
   /** Removes the rows of a zone, which are this many. */
-  public void removeAll(Name apex, long count) {
-    if (count > 0) {
+  public void removeAll(Name apex, long rows) {
+    if (rows > 0) {
       store.deletePrefix(prefix(apex));
-      NameCount.add(store, -count);
+      count.add(-rows);
     }
   }
 

@@ -12,22 +12,34 @@ import interisland.replication.partial.wire.PartialTable;
 public final class NameCount {
   private static final byte[] KEY = PartialTable.NAME_COUNT.key().toBytes();
 
-  private NameCount() {}
+  private final Store store;
+  private long unsaved;
+  private boolean changed;
 
-  public static long get(Store store) {
+  NameCount(Store store) {
+    this.store = store;
+  }
+
+  public long get() {
     byte[] count = store.get(KEY);
-    return count == null ? 0 : new ByteReader(count).varint();
+    return unsaved + (count == null ? 0 : new ByteReader(count).varint());
   }
 
-  static void add(Store store, long change) {
-    store.put(KEY, new ByteWriter().varint(get(store) + change).toBytes());
+  void add(long change) {
+    unsaved += change;
+    changed = true;
   }
 
-  /** Deletes a row that counts as one name, if it is there. */
-  static void delete(Store store, byte[] key) {
-    if (store.get(key) != null) {
-      store.delete(key);
-      add(store, -1);
+  void flush() {
+    if (changed) {
+      store.put(KEY, new ByteWriter().varint(get()).toBytes());
+      reload();
     }
+  }
+
+  /** Goes by the stored count alone. */
+  void reload() {
+    changed = false;
+    unsaved = 0;
   }
 }

@@ -67,6 +67,7 @@ public final class Origin {
   }
 
   public final String island;
+  final Outstanding outstanding;
   final TurnQueue unsent;
   final StoredQueue parked;
   final StoredQueue ended;
@@ -78,12 +79,14 @@ public final class Origin {
   public final RequestBacklog backlog;
   private final StateContext replica;
   private final Store store;
-  private final RecentRequests recent = new RecentRequests();
+  private final NameCount count;
 
-  Origin(StateContext replica, String island) {
+  Origin(StateContext replica, String island, NameCount count) {
+    this.count = count;
     this.replica = replica;
     this.island = island;
     store = replica.store();
+    outstanding = new Outstanding(store, island);
     unsent = new TurnQueue(store, island, PartialTable.UNSENT_BY_TURN);
     parked = new StoredQueue(store, PartialTable.PARKED.key(island).toBytes());
     ended = new StoredQueue(store, PartialTable.ENDED.key(island).toBytes());
@@ -96,6 +99,7 @@ public final class Origin {
   }
 
   void flush() {
+    outstanding.flush();
     unsent.flush();
     backlog.save();
   }
@@ -110,8 +114,11 @@ public final class Origin {
   public Wanted ask(Name name, Turn turn, boolean newWaiter) {
     Wanted before = wanted(name);
     if (before == null) {
-      NameCount.add(store, 1);
-      return queue(name, counted(name, turn));
+      count.add(1);
+      Wanted first = counted(name, turn);
+      outstanding.add(name, first.toBytes());
+      queue(name, first);
+      return first;
     }
 
     if (!newWaiter || before.sentAt != 0 || before.waiters == 0) {
@@ -127,33 +134,28 @@ public final class Origin {
             best,
             before.waiters + 1,
             from == to ? before.number : backlog.move(from, to, replica.time()));
-    return from == to ? put(name, after) : queue(name, after);
+    outstanding.amend(name, after);
+    if (from != to) {
+      queue(name, after);
+    }
+    return after;
   }
 
   /** Queues an outstanding name again, as its request or its reply may be lost. */
   void askAgain(Name name, Wanted wanted) {
     Wanted again = wanted.waiters == 0 ? counted(name, Turn.LAST) : wanted.sent(0);
+    outstanding.amend(name, again);
     queue(name, again);
   }
 
   /** Null unless the name is outstanding. */
   @Nullable Wanted wanted(Name name) {
-    Wanted wanted = recent.find(name);
-    byte[] row = wanted == null ? store.probe(key(name)) : null;
-    return row == null ? wanted : remember(name, row);
-  }
-
-  private Wanted remember(Name name, byte[] row) {
-    Wanted wanted = Wanted.read(row);
-    recent.note(name, wanted);
-    return wanted;
+    return outstanding.get(name);
   }
 
   /** The request of an outstanding name, or null. Any thread may call. */
   public @Nullable Fetch fetchOf(Name name) {
-    Wanted known = recent.find(name);
-    byte[] row = known == null ? store.peek(key(name)) : null;
-    Wanted wanted = row == null ? known : Wanted.read(row);
+    Wanted wanted = outstanding.peek(name);
     return wanted == null ? null : Fetch.of(island, wanted);
   }
 
@@ -161,7 +163,7 @@ public final class Origin {
   void voidLateReplies(Name name) {
     Wanted wanted = wanted(name);
     if (wanted != null && wanted.sentAt != 0) {
-      put(name, wanted.sent(Math.max(wanted.sentAt + 1, replica.time())));
+      outstanding.amend(name, wanted.sent(Math.max(wanted.sentAt + 1, replica.time())));
     }
   }
 
@@ -169,7 +171,8 @@ public final class Origin {
   void expectTwoAnswers(Name name) {
     Wanted wanted = wanted(name);
     if (wanted != null && wanted.sentAt != 0 && wanted.waiters > 0) {
-      put(name, new Wanted(wanted.sentAt, wanted.turn, wanted.waiters, wanted.number, true));
+      outstanding.amend(
+          name, new Wanted(wanted.sentAt, wanted.turn, wanted.waiters, wanted.number, true));
     }
   }
 
@@ -179,7 +182,7 @@ public final class Origin {
   Arrival answered(Name apex, Name name) {
     Wanted wanted = wanted(name);
     if (wanted != null && wanted.twoAnswers) {
-      put(name, wanted.sent(wanted.sentAt));
+      outstanding.amend(name, wanted.sent(wanted.sentAt));
       return Arrival.HALF;
     }
     settle(name, wanted);
@@ -196,7 +199,7 @@ public final class Origin {
   }
 
   public boolean isOutstanding(Name name) {
-    return store.get(key(name)) != null;
+    return wanted(name) != null;
   }
 
   void settle(Name name) {
@@ -205,14 +208,13 @@ public final class Origin {
 
   private void settle(Name name, @Nullable Wanted wanted) {
     if (wanted != null) {
-      store.delete(key(name));
-      recent.forget(name);
-      NameCount.add(store, -1);
+      outstanding.remove(name);
+      count.add(-1);
       if (wanted.waiters > 0) {
         backlog.leave(wanted.shared().level(), wanted.sentAt);
       }
       if (backlog.open() == 0) {
-        recent.clear();
+        outstanding.rest();
       }
     }
   }
@@ -233,7 +235,7 @@ public final class Origin {
         if (wanted == null || wanted.sentAt != 0) {
           continue;
         }
-        put(request.name(), wanted.sent(Math.max(1, replica.time())));
+        outstanding.moveToEnd(request.name(), wanted.sent(Math.max(1, replica.time())));
         sent++;
       } else if (request.kind() == NameRequest.Kind.FORGET
           && !expiry.confirmForget(this, request)) {
@@ -281,19 +283,7 @@ public final class Origin {
     return new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
   }
 
-  private Wanted queue(Name name, Wanted wanted) {
+  private void queue(Name name, Wanted wanted) {
     unsent.add(NameRequest.of(NameRequest.Kind.ASK, name, wanted.shared()));
-    return put(name, wanted);
-  }
-
-  private Wanted put(Name name, Wanted wanted) {
-    byte[] row = wanted.toBytes();
-    store.put(key(name), row);
-    remember(name, row);
-    return wanted;
-  }
-
-  private byte[] key(Name name) {
-    return PartialTable.OUTSTANDING.key(island).raw(name.wire()).toBytes();
   }
 }

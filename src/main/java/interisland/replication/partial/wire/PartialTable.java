@@ -6,10 +6,12 @@ import interisland.base.store.Keyspace;
 
 /** The tables of this package's keyspace. The codes are part of the disk format. */
 public enum PartialTable {
-  /** Asking: origin, to nothing. The origins ever asked. */
+  /** Asking: each origin ever asked, to the salt of its names' hashes. */
   ORIGINS(0),
-  /** Asking: origin and name, to an {@link Origin.Wanted}. */
-  OUTSTANDING(1),
+  /** Asking: a log of the outstanding names for each origin. */
+  OUTSTANDING(40),
+  /** Asking: origin and place in that log, to the name's changed request. */
+  AMENDED(41),
   /** Asking: how many names were ever requested. */
   SENT_COUNT(3),
   /** Asking: apex and name, to the time of its last known use and its origin. */
