@@ -19,19 +19,35 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogPages {
   private static final int PAGE_RECORDS = Long.SIZE;
-  private static final int CACHED_PAGES = 128;
+  private static final int CACHED_PAGES = 512;
   private static final int MAX_UNSAVED_MASKS = 4096;
   private static final int HASH_BYTES = (Long.SIZE - IndexRun.PLACE_BITS) / Byte.SIZE;
   private static final long ALL = -1;
   private static final byte[] BLANK = {};
 
+  /** A full page. Only the records that are read are copied out of its row. */
   private static final class Leaf {
-    final List<byte[]> records;
+    final byte[] row;
+    final int[] starts = new int[PAGE_RECORDS];
     long removed;
 
-    Leaf(List<byte[]> records, long removed) {
-      this.records = records;
-      this.removed = removed;
+    /** A page that has no row has no records left. */
+    Leaf(byte @Nullable [] stored) {
+      row = stored == null ? new byte[PAGE_RECORDS] : stored;
+      ByteReader in = new ByteReader(row);
+      for (int slot = 0; slot < PAGE_RECORDS; slot++) {
+        starts[slot] = in.position();
+        int length = in.count(in.remaining());
+        in.skip(length);
+        removed |= length == 0 ? 1L << slot : 0;
+      }
+    }
+
+    /** Reads a slot's length, and then its hash and its record. */
+    ByteReader at(int slot) {
+      ByteReader in = new ByteReader(row);
+      in.skip(starts[slot]);
+      return in;
     }
   }
 
@@ -73,9 +89,10 @@ final class LogPages {
             .array());
     if (++end % PAGE_RECORDS == 0) {
       long page = end / PAGE_RECORDS - 1;
-      store.put(keys.records(page), Items.write(new ByteWriter(4096), open));
-      cache(page, new Leaf(open, blanks(open)));
-      open = new ArrayList<>(PAGE_RECORDS);
+      byte[] row = Items.write(new ByteWriter(4096), open);
+      store.put(keys.records(page), row);
+      cache(page, new Leaf(row));
+      open.clear();
     }
   }
 
@@ -91,7 +108,7 @@ final class LogPages {
       return open.get(slot).length == 0 ? null : open.get(slot);
     }
     Leaf leaf = leaf(place / PAGE_RECORDS);
-    return (leaf.removed >>> slot & 1) != 0 ? null : leaf.records.get(slot);
+    return (leaf.removed >>> slot & 1) != 0 ? null : leaf.at(slot).sized();
   }
 
   void remove(long place) {
@@ -145,33 +162,19 @@ final class LogPages {
   private void noteNeighbours(long page, Leaf leaf) {
     for (long left = ~leaf.removed; left != 0; left &= left - 1) {
       int slot = Long.numberOfTrailingZeros(left);
-      ByteBuffer stored = ByteBuffer.wrap(leaf.records.get(slot));
-      long hash =
-          (long) stored.getInt() << Integer.SIZE | (stored.get() & 0xffL) << IndexRun.PLACE_BITS;
+      ByteReader in = leaf.at(slot);
+      in.varint();
+      long hash = (long) in.u32() << Integer.SIZE | (long) in.u8() << IndexRun.PLACE_BITS;
       neighbours.note(hash, page * PAGE_RECORDS + slot);
     }
   }
 
   private Leaf load(long page) {
-    byte[] row = store.get(keys.records(page));
-    if (row == null) {
-      return new Leaf(List.of(), ALL);
-    }
-    List<byte[]> records = Items.read(new ByteReader(row));
+    Leaf leaf = new Leaf(store.get(keys.records(page)));
     Long unsaved = unsavedMasks.get(page);
-    if (unsaved != null) {
-      return new Leaf(records, unsaved);
-    }
-    byte[] mask = store.get(keys.removed(page));
-    return new Leaf(records, mask == null ? blanks(records) : new ByteReader(mask).u64());
-  }
-
-  private static long blanks(List<byte[]> records) {
-    long mask = 0;
-    for (int slot = 0; slot < PAGE_RECORDS; slot++) {
-      mask |= records.get(slot).length == 0 ? 1L << slot : 0;
-    }
-    return mask;
+    byte[] saved = unsaved != null || leaf.removed == ALL ? null : store.get(keys.removed(page));
+    leaf.removed |= unsaved != null ? unsaved : saved == null ? 0 : new ByteReader(saved).u64();
+    return leaf;
   }
 
   private void cache(long page, Leaf leaf) {
