@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class HopSender implements OutboundSession.Outcomes {
   /** On a short hop, so few packets get little repair until their report is late. */
   private static final int FEW = 32;
+
+  /** With fewer packets to deliver, a slow link is worth no alarm. */
+  private static final int MANY = 256;
 
   /** Allows a receiver to make a packet durable. */
   private static final long REPORT_REAL_MS = 100;
@@ -50,6 +54,8 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Probes take at most one part in so many of the link. */
   private static final int PROBE_SHARE = 500;
 
+  private static final int PROBE_SHARE_OF_A_CAP = 16;
+  private static final long DAY_MS = 86_400_000;
   private static final long MAX_SHORT_PROBE_PAUSE_MS = 15_000;
 
   /**
@@ -59,6 +65,14 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private static final int REPEAT_SHARE = 20;
 
+  /** A short hop that has answered nothing for this long, and so many packets' time, is silent. */
+  private static final long PATIENCE_MS = 15_000;
+
+  private static final long PATIENCE_REAL_MS = 3000;
+  private static final int PATIENCE_PACKETS = 4;
+
+  final RateFinder rate = new RateFinder();
+  final SizeFinder size = new SizeFinder();
   private final String neighbour;
   private final Custody custody;
   private final Backlog backlog;
@@ -66,17 +80,16 @@ final class HopSender implements OutboundSession.Outcomes {
   private final Redundancy redundancy = new Redundancy();
   private final LossRecord shown = new LossRecord();
   private final SpareSchedule schedule = new SpareSchedule();
+  private final DeferredRepair deferred = new DeferredRepair();
   private final OutboundSession current;
 
-  /** Carries the packets of a {@link Timing#isDeep deep} backlog, which no repair covers. */
+  /** Carries the packets that only spare repair covers. */
   private final OutboundSession uncoded;
 
   /** Carries the packets that leave alone, which only their {@link #copies} repair. */
   private final OutboundSession lone;
 
-  /** Carries lone {@link Packet#pulse pulses}, which nothing repairs. */
-  private final OutboundSession pulses;
-
+  private final PulseSender pulses;
   private final Copies copies;
   private final QueuedHop queue = new QueuedHop();
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
@@ -94,6 +107,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long reminderTurn;
   private long answeredAt;
 
+  private long expectantSince = Long.MAX_VALUE;
   private long probedAt;
   private long resent;
   private boolean silent;
@@ -101,14 +115,11 @@ final class HopSender implements OutboundSession.Outcomes {
   /** A probe was answered and no report has followed, so another invitation would not help. */
   private boolean answeredOnly;
 
-  /**
-   * A pulse went unanswered. One lost datagram does that, so pulses get copies until the neighbour
-   * answers or is found silent.
-   */
-  private boolean doubted;
-
   private boolean behind;
   private boolean lastWasUncoded;
+  private boolean reliesOnSpare;
+  private List<CustodyQueue> capped = List.of();
+  private long silentSince;
 
   HopSender(
       String neighbour,
@@ -123,8 +134,7 @@ final class HopSender implements OutboundSession.Outcomes {
     this.current = new OutboundSession(neighbour, session, this);
     this.uncoded = new OutboundSession(neighbour, session + 1, this);
     this.lone = new OutboundSession(neighbour, session + 2, this);
-    this.pulses = new OutboundSession(neighbour, session + 3, this);
-    sessions.put(pulses.session, pulses);
+    this.pulses = new PulseSender(session + 3);
     this.copies = new Copies(lone::isUnconfirmed);
     sessions.put(lone.session, lone);
     sessions.put(current.session, current);
@@ -152,22 +162,32 @@ final class HopSender implements OutboundSession.Outcomes {
     lanes = waiting;
     queue.watchConnection(timing, now, this::setSilent);
     queue.prepare(sessions.values(), silent, timing, now);
+    capped = capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
-    boolean unanswered = false;
+    timing.setRealRate(rate.isBelowPlan() ? rate.bitsPerSecond() : Long.MAX_VALUE);
+    boolean unanswered = isOutOfPatience(timing, now);
+    if (unanswered) {
+      sessions.values().forEach(OutboundSession::giveUpAll);
+    }
     for (OutboundSession session : sessions.values()) {
-      boolean expired = session.expire(timing, now, answeredAt, busy);
-      doubted |= expired;
-      unanswered |= expired && !session.equals(pulses);
+      boolean repairFollows = session.equals(uncoded) && reliesOnSpare && !busy;
+      unanswered |=
+          session.expire(
+              timing, now, answeredAt, busy, repairFollows ? DeferredRepair.MAX_DEFERRAL_MS : 0);
     }
     sessions.values().removeIf(old -> !isOurs(old) && old.unconfirmed() == 0);
     if (unanswered) {
+      silentSince = silent ? silentSince : now;
       setSilent(true);
     }
     if (silent) {
       backlog.setHold(neighbour, hold(timing, now));
+    } else {
+      size.answering(now);
     }
     schedule.forgetBefore(spared());
+    deferred.limitTo(spared());
     behind =
         !lanes.isEmpty()
             && (current.isBehindBy(MAX_BEHIND, timing, now)
@@ -175,30 +195,64 @@ final class HopSender implements OutboundSession.Outcomes {
     return unanswered;
   }
 
+  /** On a thin link, the wait for any one report is minutes long. */
+  private boolean isOutOfPatience(Timing timing, long now) {
+    Window window =
+        timing.window(now).filter(open -> open.isOpen(now)).map(rate::limit).orElse(null);
+    if (window == null || unconfirmed() == 0 || !timing.isReportedPromptly(window, now)) {
+      expectantSince = Long.MAX_VALUE;
+      return false;
+    }
+    expectantSince = Math.min(expectantSince, now);
+    return now - Math.max(expectantSince, answeredAt)
+        > PATIENCE_MS
+            + timing.clock().during(PATIENCE_REAL_MS)
+            + window.sendingMs(PATIENCE_PACKETS * BundleFraming.MAX_PACKET_BYTES);
+  }
+
+  /** Sets aside, until the next tick, the lanes that the contact's cap holds back. */
+  void allow(Budget.Leave leave) {
+    if (leave == Budget.Leave.ALL) {
+      capped = List.of();
+    } else {
+      capped =
+          Stream.concat(capped.stream(), lanes.stream())
+              .filter(lane -> !leave.admits(lane))
+              .distinct()
+              .toList();
+      lanes.removeAll(capped);
+    }
+  }
+
+  /** What the cap holds back, in words. Empty if nothing. */
+  String heldByCap() {
+    return capped.stream().map(CustodyQueue::contents).distinct().collect(Collectors.joining(", "));
+  }
+
   private boolean isOurs(OutboundSession session) {
     return session.equals(current) || session.equals(uncoded) || isLone(session);
   }
 
   private boolean isLone(OutboundSession session) {
-    return session.equals(lone) || session.equals(pulses);
+    return session.equals(lone);
   }
 
   /**
    * @param relied whether there may be enough spare repair to take the place of other repair
    */
   @Nullable Frame next(Window window, Timing timing, long now, boolean relied) {
-    redundancy.relyOnSpare(relied && takesSpare(window, timing));
+    reliesOnSpare = relied && takesSpare(window, timing);
+    redundancy.relyOnSpare(reliesOnSpare);
     if (window.startMs() != contactStart) {
       contactStart = window.startMs();
       redundancy.contactOpened();
     }
-    redundancy.passTime(now, window.bitsPerSecond());
+    redundancy.passTime(now, window.isCapped() ? 0 : window.bitsPerSecond());
     schedule.passTime(window, now, timing.clock().speed());
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
-    if (silent
-        && Math.abs(now - probedAt)
-            >= Math.max(probePause(window, timing), queue.probePauseMs(timing, now))) {
+    long pauseMs = Math.max(cappedProbePause(window, now), queue.probePauseMs(timing, now));
+    if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), pauseMs)) {
       probedAt = now;
       queue.probeSent();
       return hold(timing, now) == Backlog.Hold.INVITED
@@ -213,6 +267,10 @@ final class HopSender implements OutboundSession.Outcomes {
       if (notice != null || shortHop) {
         return notice;
       }
+    }
+    Frame sizeProbe = size.probe();
+    if (sizeProbe != null) {
+      return sizeProbe;
     }
     if (timing.isQueued()) {
       return queue.admits(isUrgent(), timing, now) ? source(window, timing, now) : null;
@@ -235,9 +293,19 @@ final class HopSender implements OutboundSession.Outcomes {
     if (tail != null) {
       return tail;
     }
+    Frame owed =
+        !isAwaited() && deferred.isDue(window, now, redundancy.share())
+            ? spare(window, false)
+            : null;
+    if (owed != null) {
+      return owed;
+    }
     boolean ending = !shortHop && !lastWasUncoded && isEnding(window, now);
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
     Frame source = ending || inheritedFirst ? null : source(window, timing, now);
+    if (source instanceof Frame.Source flowing && window.to().equals(neighbour)) {
+      rate.packetSent(flowing, window, timing, now);
+    }
     if (source != null) {
       return source;
     }
@@ -250,9 +318,6 @@ final class HopSender implements OutboundSession.Outcomes {
       return next(window, timing, now, relied);
     }
     inherited = null;
-    if (!ending) {
-      redundancy.idled();
-    }
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
@@ -299,14 +364,18 @@ final class HopSender implements OutboundSession.Outcomes {
         || spared() == 0) {
       return null;
     }
-    // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
-    long turn = (long) (spares++ * GOLDEN % 1 * spared());
-    Frame.Spare spare = spare(turn, window);
+    Frame.Spare spare = spare(window, true);
     schedule.spareSent(spare == null ? 0 : spare.sum().length);
     return spare;
   }
 
-  private Frame.@Nullable Spare spare(long turn, Window window) {
+  /**
+   * @param endless whether more will follow until it has been enough
+   */
+  private Frame.@Nullable Spare spare(Window window, boolean endless) {
+    deferred.repairSent(redundancy.share());
+    // Every unconfirmed symbol has an equal claim, and the golden ratio mixes their turns evenly.
+    long turn = (long) (spares++ * GOLDEN % 1 * spared());
     long before = 0;
     for (OutboundSession session : sessions.values()) {
       if (isLone(session)) {
@@ -314,7 +383,9 @@ final class HopSender implements OutboundSession.Outcomes {
       }
       if (turn < before + session.unconfirmed()) {
         session.recall(custody);
-        return turn < before + session.uncoded() ? session.repeat(custody) : session.spare(window);
+        return turn < before + session.uncoded()
+            ? session.repeat(custody)
+            : session.spare(window, endless);
       }
       before += session.unconfirmed();
     }
@@ -323,7 +394,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** How many unconfirmed packets spare repair covers. */
   private long spared() {
-    return unconfirmed() - lone.unconfirmed() - pulses.unconfirmed();
+    return unconfirmed() - lone.unconfirmed();
   }
 
   /** Mission time until a copy or {@link #spare} repair may be due. */
@@ -343,19 +414,26 @@ final class HopSender implements OutboundSession.Outcomes {
     return sessions.values().stream().map(session -> session.span);
   }
 
-  void report(Frame.Report report, long now) {
-    answered(now);
-    answeredOnly = false;
+  void report(Frame.Report report, Timing timing, long now) {
+    rate.report(report, timing);
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
       session.report(report, now);
+      if (timing.isShort() && !timing.isQueued() && !isLone(session)) {
+        session.giveUpGaps(report);
+      }
     }
+    answered(timing, now);
+    answeredOnly = false;
   }
 
-  void answered(long now) {
+  void answered(Timing timing, long now) {
+    if (silent) {
+      rate.silenceEnded();
+    }
     answeredOnly |= silent;
     answeredAt = now;
-    doubted = false;
+    pulses.heardAt(now - timing.roundTrip());
     setSilent(false);
   }
 
@@ -364,6 +442,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   void clockStepped(long forwardMs) {
+    expectantSince = Long.MAX_VALUE;
     sessions.values().forEach(session -> session.clockStepped(forwardMs));
   }
 
@@ -372,7 +451,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   boolean hasWork() {
-    return silent || !lanes.isEmpty() || unconfirmed() > 0 || copies.hasWork();
+    return silent || !capped.isEmpty() || !lanes.isEmpty() || unconfirmed() > 0 || copies.hasWork();
   }
 
   long unconfirmed() {
@@ -393,6 +472,10 @@ final class HopSender implements OutboundSession.Outcomes {
 
   boolean losesMost(long now) {
     return shown.losesMost(unconfirmed() + queued(), now);
+  }
+
+  boolean isSlowerThanPlanned() {
+    return rate.isUnderHalfOfPlan() && unconfirmed() + queued() > MANY;
   }
 
   boolean isSilent() {
@@ -465,25 +548,34 @@ final class HopSender implements OutboundSession.Outcomes {
       if (packet != null) {
         taken++;
         backlog.sent(lane, packet.length, now);
+        Packet read = Packet.read(packet);
+        if (read.pulse() && !pulses.takeTurn(read, window, now)) {
+          released(lane, index.getAsLong(), index.getAsLong() + 1);
+          continue;
+        }
+        if (read.pulse() && !pulses.isDoubted(timing, now)) {
+          released(lane, index.getAsLong(), index.getAsLong() + 1);
+          return pulses.send(packet, now);
+        }
         if (timing.isQueued()) {
           return unrepaired(lane, index.getAsLong(), packet, now);
         }
         if (copies.leavesAlone(queued(), now)) {
           lastWasUncoded = false;
-          if (Packet.read(packet).pulse() && !doubted) {
-            return new Frame.Once(pulses.sendUncoded(lane, index.getAsLong(), packet, now));
-          }
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
           copies.add(frame, window, firstCopyMs(timing), timing.answer(now).isPresent());
           return frame;
         }
         schedule.sent(1);
-        lastWasUncoded =
+        boolean deep =
             !timing.isShort() && timing.isDeep(queuedUntilEndOf(lane), packet.length, now);
+        lastWasUncoded = deep || (reliesOnSpare && !read.awaited());
         if (lastWasUncoded) {
+          deferred.packetsSent(deep ? 0 : 1);
           return uncoded.sendUncoded(lane, index.getAsLong(), packet, now);
         }
-        redundancy.sourceSent(now, Packet.read(packet), timing.roundTrip(), fresh);
+        boolean inLine = read.awaited() || !timing.isReportedPromptly(window, now);
+        redundancy.sourceSent(now, read, timing.roundTrip(), fresh, inLine);
         return current.send(lane, index.getAsLong(), packet, now);
       }
       released(lane, index.getAsLong(), index.getAsLong() + 1);
@@ -494,9 +586,6 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Urgent packets pass bulk in a queue, so they are timed in a session of their own. */
   private Frame unrepaired(CustodyQueue lane, long index, byte[] packet, long now) {
     queue.packetSent();
-    if (Packet.read(packet).pulse() && !doubted) {
-      return new Frame.Once(pulses.sendUncoded(lane, index, packet, now));
-    }
     return (lane.priority() < Packet.BULK_PRIORITY ? lone : uncoded)
         .sendUncoded(lane, index, packet, now);
   }
@@ -549,6 +638,15 @@ final class HopSender implements OutboundSession.Outcomes {
         timing.isShort() ? Math.min(MAX_SHORT_PROBE_PAUSE_MS, forShare) : forShare);
   }
 
+  /** Under a cap, pauses double until probes take only their share of it. */
+  private long cappedProbePause(Window window, long now) {
+    return window.isCapped()
+        ? Math.min(
+            now - silentSince,
+            DAY_MS * PROBE_BYTES * PROBE_SHARE_OF_A_CAP / window.maxBytesPerDay())
+        : 0;
+  }
+
   /** If the neighbour is silent, the next probe leaves at once. */
   void probeNow() {
     probedAt = 0;
@@ -578,6 +676,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   @Override
   public void released(CustodyQueue lane, long from, long to) {
+    rate.confirmed(to - from);
     progress.get().released().add(new Progress.Release(lane, from, to));
   }
 
@@ -585,6 +684,15 @@ final class HopSender implements OutboundSession.Outcomes {
   public void overdue(CustodyQueue lane, long from, long to) {
     resent += to - from;
     backlog.offer(lane, from, to);
+  }
+
+  @Override
+  public void settled(int largestBytes, long sentAt, boolean confirmed) {
+    if (confirmed) {
+      size.confirmed(largestBytes, sentAt);
+    } else {
+      size.lost(largestBytes, sentAt);
+    }
   }
 
   @Override

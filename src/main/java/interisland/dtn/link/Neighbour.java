@@ -16,6 +16,7 @@ final class Neighbour {
 
   final String name;
   final HopReceiver receiver;
+  final Keepalive keepalive = new Keepalive();
   HopSender sender;
   Timing timing;
   private final Outages outages;
@@ -24,6 +25,7 @@ final class Neighbour {
   private long receivedBytes;
   private long heardAt;
   private byte[] lastTag = {};
+  private int sizeToAnswer;
 
   Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
     this.outages = outages;
@@ -43,7 +45,12 @@ final class Neighbour {
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
-      case Frame.Once(Frame.Source source) -> receiver.session(source.session()).once(source, now);
+      case Frame.Once(Frame.Source source, Frame.Report rider) -> {
+        receiver.session(source.session()).once(source, now);
+        if (rider != null) {
+          sender.report(rider, timing, now);
+        }
+      }
       case Frame.Repair repair -> receiver.session(repair.session()).repair(repair, now);
       case Frame.Spare spare ->
           receiver
@@ -52,9 +59,11 @@ final class Neighbour {
                   spare,
                   now,
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
-      case Frame.Report report -> sender.report(report, now);
-      case Frame.Probe(boolean answer) when answer -> sender.answered(now);
+      case Frame.Report report -> sender.report(report, timing, now);
+      case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
       case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
+      case Frame.SizeProbe(int probed) -> sizeToAnswer = probed;
+      case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.News news -> outages.heard(name, news.outages());
       case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
@@ -63,9 +72,17 @@ final class Neighbour {
 
   /** What should leave next in this open window, if anything. */
   @Nullable Frame next(Window window, long now, double spareShare) {
-    Frame first = outages.next(name);
+    if (sizeToAnswer > 0) {
+      Frame answer = new Frame.SizeAnswer(sizeToAnswer);
+      sizeToAnswer = 0;
+      return answer;
+    }
+    Frame first = keepalive.takeHail() ? new Frame.Probe(false) : outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
     first = first != null ? first : sender.next(window, timing, now, spareShare >= RELIABLE_SHARE);
+    if (first instanceof Frame.Once pulse) {
+      return new Frame.Once(pulse.source(), receiver.takeRider(now));
+    }
     return first != null ? first : sender.spare(window, timing, spareShare);
   }
 
@@ -88,7 +105,25 @@ final class Neighbour {
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
 
-  void sent(Frame frame, int bytes) {
+  /** Returns whether an empty datagram is due, which then counts as sent. */
+  boolean checkKeepalive(long now) {
+    boolean due =
+        timing
+                .window(now)
+                .filter(window -> window.to().equals(name) && Keepalive.isNeededIn(window, now))
+                .isPresent()
+            && timing.isAnsweredAtOnce(now)
+            && keepalive.check(timing.clock(), heardAt);
+    if (due) {
+      keepalive.sent(now);
+      sentBytes += ConvergenceLayer.KEEPALIVE_BYTES;
+    }
+    return due;
+  }
+
+  void sent(Frame frame, int bytes, long now) {
+    keepalive.bundleSent(now);
+    sender.rate.datagramSent(bytes + BundleFraming.IP_AND_UDP_BYTES);
     sentBytes += bytes;
     spareBytes += frame instanceof Frame.Spare ? bytes : 0;
   }
@@ -102,8 +137,13 @@ final class Neighbour {
         .filter(span -> span.size() >= Encoder.MAX_WINDOW);
   }
 
+  /** Whether a report is owed either way. */
+  boolean isExchanging() {
+    return receiver.hasWork() || sender.unconfirmed() > 0;
+  }
+
   boolean hasWork() {
-    return receiver.hasWork() || sender.hasWork();
+    return receiver.hasWork() || sender.hasWork() || sizeToAnswer > 0 || keepalive.owesHail();
   }
 
   NeighbourStatus status() {
@@ -116,6 +156,8 @@ final class Neighbour {
         spareBytes,
         receivedBytes,
         sender.loss(),
+        sender.rate.bitsPerSecond(),
+        sender.size.datagramBytes(),
         heardAt,
         sender.isSilent());
   }
