@@ -2,7 +2,9 @@ package interisland.base.store;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,28 +13,47 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of an {@link IndexedLog}, 64 to a page. A full page is written once. Removing a
- * record sets a bit, and the page is deleted with its last record. The log's lock guards it.
+ * The records of an {@link IndexedLog}, 64 to a page, each after the top of its first hash. A full
+ * page is written once. Removing a record sets a bit, and the page is deleted with its last record.
+ * The log's lock guards it.
  */
 final class LogPages {
   private static final int PAGE_RECORDS = Long.SIZE;
-  private static final int CACHED_PAGES = 128;
+  private static final int CACHED_PAGES = 512;
   private static final int MAX_UNSAVED_MASKS = 4096;
+  private static final int HASH_BYTES = (Long.SIZE - IndexRun.PLACE_BITS) / Byte.SIZE;
   private static final long ALL = -1;
   private static final byte[] BLANK = {};
 
+  /** A full page. Only the records that are read are copied out of its row. */
   private static final class Leaf {
-    final List<byte[]> records;
+    final byte[] row;
+    final int[] starts = new int[PAGE_RECORDS];
     long removed;
 
-    Leaf(List<byte[]> records, long removed) {
-      this.records = records;
-      this.removed = removed;
+    /** A page that has no row has no records left. */
+    Leaf(byte @Nullable [] stored) {
+      row = stored == null ? new byte[PAGE_RECORDS] : stored;
+      ByteReader in = new ByteReader(row);
+      for (int slot = 0; slot < PAGE_RECORDS; slot++) {
+        starts[slot] = in.position();
+        int length = in.count(in.remaining());
+        in.skip(length);
+        removed |= length == 0 ? 1L << slot : 0;
+      }
+    }
+
+    /** Reads a slot's length, and then its hash and its record. */
+    ByteReader at(int slot) {
+      ByteReader in = new ByteReader(row);
+      in.skip(starts[slot]);
+      return in;
     }
   }
 
   private final Store store;
   private final LogKeys keys;
+  private final Neighbours neighbours;
   private final SequencedMap<Long, Leaf> cached = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Long, Long> unsavedMasks = new HashMap<>();
 
@@ -42,7 +63,8 @@ final class LogPages {
   private boolean openChanged;
   private long end;
 
-  LogPages(Store store, LogKeys keys) {
+  LogPages(Store store, LogKeys keys, Neighbours neighbours) {
+    this.neighbours = neighbours;
     this.store = store;
     this.keys = keys;
     byte[] row = store.get(keys.end());
@@ -57,28 +79,42 @@ final class LogPages {
     return end;
   }
 
-  void add(byte[] record) {
+  void add(byte[] record, long hash) {
     openChanged = true;
-    open.add(record);
+    open.add(
+        ByteBuffer.allocate(HASH_BYTES + record.length)
+            .putInt((int) (hash >>> Integer.SIZE))
+            .put((byte) (hash >>> IndexRun.PLACE_BITS))
+            .put(record)
+            .array());
     if (++end % PAGE_RECORDS == 0) {
       long page = end / PAGE_RECORDS - 1;
-      store.put(keys.records(page), Items.write(new ByteWriter(4096), open));
-      cache(page, new Leaf(open, blanks(open)));
-      open = new ArrayList<>(PAGE_RECORDS);
+      byte[] row = Items.write(new ByteWriter(4096), open);
+      store.put(keys.records(page), row);
+      cache(page, new Leaf(row));
+      open.clear();
     }
   }
 
   /** Null if it was removed. */
   byte @Nullable [] get(long place) {
+    byte[] stored = stored(place);
+    return stored == null ? null : Arrays.copyOfRange(stored, HASH_BYTES, stored.length);
+  }
+
+  private byte @Nullable [] stored(long place) {
     int slot = (int) (place % PAGE_RECORDS);
     if (isOpen(place)) {
       return open.get(slot).length == 0 ? null : open.get(slot);
     }
     Leaf leaf = leaf(place / PAGE_RECORDS);
-    return (leaf.removed >>> slot & 1) != 0 ? null : leaf.records.get(slot);
+    return (leaf.removed >>> slot & 1) != 0 ? null : leaf.at(slot).sized();
   }
 
   void remove(long place) {
+    if (stored(place) == null) {
+      throw new IllegalStateException("record " + place + " was already removed");
+    }
     int slot = (int) (place % PAGE_RECORDS);
     if (isOpen(place)) {
       open.set(slot, BLANK);
@@ -117,31 +153,28 @@ final class LogPages {
     Leaf leaf = cached.get(page);
     if (leaf == null) {
       leaf = load(page);
+      noteNeighbours(page, leaf);
       cache(page, leaf);
     }
     return leaf;
   }
 
-  private Leaf load(long page) {
-    byte[] row = store.get(keys.records(page));
-    if (row == null) {
-      return new Leaf(List.of(), ALL);
+  private void noteNeighbours(long page, Leaf leaf) {
+    for (long left = ~leaf.removed; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      ByteReader in = leaf.at(slot);
+      in.varint();
+      long hash = (long) in.u32() << Integer.SIZE | (long) in.u8() << IndexRun.PLACE_BITS;
+      neighbours.note(hash, page * PAGE_RECORDS + slot);
     }
-    List<byte[]> records = Items.read(new ByteReader(row));
-    Long unsaved = unsavedMasks.get(page);
-    if (unsaved != null) {
-      return new Leaf(records, unsaved);
-    }
-    byte[] mask = store.get(keys.removed(page));
-    return new Leaf(records, mask == null ? blanks(records) : new ByteReader(mask).u64());
   }
 
-  private static long blanks(List<byte[]> records) {
-    long mask = 0;
-    for (int slot = 0; slot < PAGE_RECORDS; slot++) {
-      mask |= records.get(slot).length == 0 ? 1L << slot : 0;
-    }
-    return mask;
+  private Leaf load(long page) {
+    Leaf leaf = new Leaf(store.get(keys.records(page)));
+    Long unsaved = unsavedMasks.get(page);
+    byte[] saved = unsaved != null || leaf.removed == ALL ? null : store.get(keys.removed(page));
+    leaf.removed |= unsaved != null ? unsaved : saved == null ? 0 : new ByteReader(saved).u64();
+    return leaf;
   }
 
   private void cache(long page, Leaf leaf) {
