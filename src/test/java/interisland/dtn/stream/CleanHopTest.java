@@ -90,6 +90,7 @@ class CleanHopTest {
     space.fade(there, fadeMs);
     a.write("b", channel, 1, 60);
     assertThat(space.runUntil(() -> b.read("a", channel) > read, lightMs + 2 * SECOND)).isTrue();
+    assertThat(there.faded).isPositive();
   }
 
   @Test
@@ -101,6 +102,7 @@ class CleanHopTest {
 
     space.fade(there, 600);
     requestArrivesWithin(2 * SECOND);
+    assertThat(there.faded).isPositive();
   }
 
   @Test
@@ -119,6 +121,7 @@ class CleanHopTest {
     open(240, 20);
     space.fade(there, 600);
     requestArrivesWithin(2 * SECOND);
+    assertThat(there.faded).isPositive();
   }
 
   @Test

@@ -51,6 +51,7 @@ class FadeTest {
     long within = lightMs + Math.max(fadeMs * 3 / 2, fadeMs + SECOND) + SLACK_MS;
     assertThat(space.runUntil(() -> b.read("a", channel) == 1, within)).isTrue();
     assertThat(space.elapsed() - SECOND).isGreaterThanOrEqualTo(lightMs + fadeMs);
+    assertThat(there.faded).isPositive();
   }
 
   @Test
@@ -83,6 +84,7 @@ class FadeTest {
     space.run(3 * HOUR);
     assertThat(b.read("a", Channel.REQUEST)).isOne();
     assertThat(there.packets).isOne();
+    assertThat(space.direction("b", "a").faded).isPositive();
   }
 
   @Test
@@ -99,6 +101,7 @@ class FadeTest {
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 31 * MINUTE + 30 * SECOND))
         .isTrue();
     assertThat(there.packets).isOne();
+    assertThat(there.faded).isPositive();
   }
 
   @Test
@@ -112,6 +115,7 @@ class FadeTest {
     space.run(MINUTE + 5 * SECOND);
     assertThat(b.read("a", Channel.DELTA)).isOne();
     assertThat(space.recorded).hasSize(5);
+    assertThat(there.faded).isPositive();
   }
 
   @Test
@@ -125,6 +129,7 @@ class FadeTest {
     a.killLeader();
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 5 * MINUTE + 40 * SECOND))
         .isTrue();
+    assertThat(there.faded).isPositive();
   }
 
   @Test

@@ -88,5 +88,6 @@ class QuietHopTest {
     a.write("b", Channel.REQUEST, 1, 60);
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 2 * SECOND)).isTrue();
     assertThat(space.direction("a", "b").packets).isOne();
+    assertThat(space.direction("a", "b").faded).isPositive();
   }
 }

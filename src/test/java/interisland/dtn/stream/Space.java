@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -60,6 +61,9 @@ final class Space {
     ConvergenceLayer.Carrier carrier = ConvergenceLayer.Carrier.DATAGRAMS;
     boolean down;
     BooleanSupplier drop = () -> false;
+
+    /** The datagrams that fades took. A fade that took none has tested nothing. */
+    int faded;
   }
 
   final Scheduler scheduler = new Scheduler();
@@ -163,10 +167,16 @@ final class Space {
     direction(other, one).down = down;
   }
 
-  /** Loses all that is sent one way, from now for so long. */
+  /** Loses all that is sent one way, for so long from the next datagram on. */
   void fade(Direction direction, long missionMs) {
-    long until = clock.now() + missionMs;
-    direction.drop = () -> clock.now() < until;
+    AtomicLong until = new AtomicLong();
+    direction.drop =
+        () -> {
+          until.compareAndSet(0, clock.now() + missionMs);
+          boolean fading = clock.now() < until.get();
+          direction.faded += fading ? 1 : 0;
+          return fading;
+        };
   }
 
   void listen(String party, Consumer<byte[]> receiver, Runnable planChanged) {

@@ -99,6 +99,7 @@ class TransportTest {
     a.write("b", Channel.REQUEST, 1, 60);
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, 10 * MINUTE + 2 * SECOND))
         .isTrue();
+    assertThat(space.direction("a", "b").faded).isPositive();
   }
 
   @ParameterizedTest
