@@ -364,6 +364,35 @@ class FenceTest {
     }
   }
 
+  /** A peer may reply, start again and ask for this node's floor before its thread runs on. */
+  @Test
+  void aNodesOwnFloorHasRisenWhenItsProbeLeaves() {
+    List<byte[]> pings = new ArrayList<>();
+    Fence peer =
+        new Fence(
+            new Member("b", "b"),
+            Member::address,
+            island.world,
+            (_, bytes) -> pings.add(bytes),
+            new Random(1));
+    peer.publish(island.log.getFirst());
+    peer.useSecret("secret".getBytes(StandardCharsets.UTF_8));
+    peer.join("tharsis 1");
+    island.commit();
+    island.scheduler.runFor(20);
+    Fence fence = island.node("a").fence;
+    byte[] before = fence.receive(pings.getFirst());
+
+    List<byte[]> meanwhile = new ArrayList<>();
+    fence
+        .newRounds((_, _) -> meanwhile.add(fence.receive(pings.getFirst())), (_, _) -> {})
+        .begin(0);
+
+    assertThat(meanwhile.getFirst())
+        .isNotEqualTo(before)
+        .isEqualTo(fence.receive(pings.getFirst()));
+  }
+
   @Test
   void onlyAnIntactProbeOfThisFoundingIsAnswered() {
     List<byte[]> sent = new ArrayList<>();
