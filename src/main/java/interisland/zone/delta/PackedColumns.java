@@ -27,15 +27,10 @@ final class PackedColumns {
   /** The columns of a {@link TagModel} have no bytes of their own. Its code follows the last. */
   private static final int TAGS = 3;
 
-  private static final int LABELS = 4;
-
   /** The first byte is how many bits name each column's form. */
-  private static final int MODELLED_FORM_BITS = 3;
+  private static final int MODELLED_FORM_BITS = 2;
 
   private static final int WORTH_MODELLING = 5;
-
-  /** A {@link LabelModel} takes half a megabyte to start. */
-  private static final int LABELS_WORTH_MODELLING = 512;
 
   private record Packed(int form, byte[] bytes) {
     Packed orShorter(int otherForm, byte[] other) {
@@ -59,9 +54,6 @@ final class PackedColumns {
       if (modelled && plain.length >= WORTH_MODELLING && plain.length <= MAX_MODELLED_BYTES) {
         for (FewValues model : FewValues.candidates(plain)) {
           best = best.orShorter(FEW_VALUES, model.write(plain));
-        }
-        if (column == Column.LABELS && plain.length >= LABELS_WORTH_MODELLING) {
-          best = best.orShorter(LABELS, LabelModel.write(plain));
         }
       }
       columns.put(column, best);
@@ -123,9 +115,7 @@ final class PackedColumns {
               case PLAIN -> in.raw(length);
               case ZSTD -> zstd.decompress(in.sized(), length);
               case FEW_VALUES -> FewValues.read(in.sized(), length);
-              case LABELS -> LabelModel.read(in.sized(), length);
-              case TAGS -> new byte[length];
-              default -> throw new MalformedException("a column has the unknown form " + form);
+              default -> new byte[length];
             };
       }
     }

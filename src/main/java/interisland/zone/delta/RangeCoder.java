@@ -11,8 +11,7 @@ final class RangeCoder {
   private static final int WIDTH = 48;
   private static final int TOP_SHIFT = WIDTH - Byte.SIZE;
   private static final int CHANCE_BITS = 16;
-  static final int CERTAIN = 1 << CHANCE_BITS;
-  private static final int EVEN = CERTAIN / 2;
+  private static final int EVEN = 1 << (CHANCE_BITS - 1);
 
   /** Odds follow all the bits seen so far, and then about the last so many. */
   private static final int MEMORY = 255;
@@ -59,32 +58,19 @@ final class RangeCoder {
    * bit, less a half, above a byte that counts the bits seen. So a new array knows nothing.
    */
   boolean bit(boolean value, int[] odds, int place) {
-    boolean bit = bit(value, chance(odds[place]));
-    odds[place] = after(odds[place], bit);
-    return bit;
-  }
-
-  /** Codes a bit that is set by this chance, which is between 0 and {@link #CERTAIN}. */
-  boolean bit(boolean value, int chance) {
-    long split = (range >>> CHANCE_BITS) * chance;
+    int lean = odds[place] >> Byte.SIZE;
+    int seen = odds[place] & MEMORY;
+    long split = (range >>> CHANCE_BITS) * (EVEN + lean);
     boolean bit = reading ? point < split : value;
-    narrow(bit ? 0 : split, bit ? split : range - split);
+    if (bit) {
+      narrow(0, split);
+      lean += ((EVEN - lean) * STEPS[seen]) >> (CHANCE_BITS - 1);
+    } else {
+      narrow(split, range - split);
+      lean -= ((EVEN + lean) * STEPS[seen]) >> (CHANCE_BITS - 1);
+    }
+    odds[place] = lean << Byte.SIZE | Math.min(MEMORY, seen + 1);
     return bit;
-  }
-
-  static int chance(int entry) {
-    return EVEN + (entry >> Byte.SIZE);
-  }
-
-  static int seen(int entry) {
-    return entry & MEMORY;
-  }
-
-  /** An entry of odds once it has seen one more bit. */
-  static int after(int entry, boolean bit) {
-    int lean = entry >> Byte.SIZE;
-    int step = ((EVEN + (bit ? -lean : lean)) * STEPS[seen(entry)]) >> (CHANCE_BITS - 1);
-    return ((lean + (bit ? step : -step)) << Byte.SIZE) | Math.min(MEMORY, seen(entry) + 1);
   }
 
   /** Codes one of so many values, at most 2 ^ 24, that are equally likely. */
