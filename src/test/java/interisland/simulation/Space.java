@@ -162,7 +162,10 @@ public final class Space {
       }
 
       @Override
-      public void keepAlive(String to) {
+      public void keepAlive(String to, BooleanSupplier paid) {
+        if (!paid.getAsBoolean()) {
+          return;
+        }
         keepalives++;
         direction(from, to).count(KEEPALIVE_BYTES, world.now());
       }

@@ -3,6 +3,7 @@ package interisland.dtn.link;
 import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Carries bundles to neighbouring parties, or loses them. The link loop calls it. */
@@ -28,14 +29,29 @@ public interface ConvergenceLayer {
     send(party, datagram);
   }
 
+  /**
+   * As {@link #send} or {@link #answer}, under a cap. The datagram may go to several addresses, and
+   * each copy leaves only if {@code paid} agrees.
+   */
+  default void sendPaid(String party, byte[] datagram, boolean answer, BooleanSupplier paid) {
+    if (!paid.getAsBoolean()) {
+      return;
+    }
+    if (answer) {
+      answer(party, datagram);
+    } else {
+      send(party, datagram);
+    }
+  }
+
   /** Whether a NAT may lie between us and that party, and forget us while we send nothing. */
   default boolean needsKeepalives(String party) {
     return false;
   }
 
-  /** Sends a keepalive. */
-  default void keepAlive(String party) {
-    send(party, new byte[KEEPALIVE_BYTES]);
+  /** Sends a keepalive, as by {@link #sendPaid}. */
+  default void keepAlive(String party, BooleanSupplier paid) {
+    sendPaid(party, new byte[KEEPALIVE_BYTES], false, paid);
   }
 
   /** That party does not answer, so try another of its addresses if it has any. */

@@ -505,15 +505,13 @@ public final class Link {
       return 0;
     }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
-      if (window.isCapped() && !budget(window).spend(window, datagram.length, now)) {
-        break;
-      }
       pacer.sent(window, datagram.length);
-      if (isData(frame)) {
-        node.wire().send(window.to(), datagram);
-      } else {
-        node.wire().answer(window.to(), datagram);
-      }
+      node.wire()
+          .sendPaid(
+              window.to(),
+              datagram,
+              !isData(frame),
+              () -> !window.isCapped() || budget(window).spend(window, datagram.length, now));
     }
     return 0;
   }
@@ -623,9 +621,10 @@ public final class Link {
     if (leading && node.wire().needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
       if (neighbour.checkKeepalive(now)) {
         Window window = neighbour.timing.window(now).orElseThrow();
-        if (!window.isCapped() || budget(window).spendOnKeepalive(window, now)) {
-          node.wire().keepAlive(neighbour.name);
-        }
+        node.wire()
+            .keepAlive(
+                neighbour.name,
+                () -> !window.isCapped() || budget(window).spendOnKeepalive(window, now));
       } else if (neighbour.keepalive.owesHail()) {
         activate(neighbour, 0);
       }

@@ -12,12 +12,14 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -97,29 +99,40 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   @Override
   public void send(String party, byte[] datagram) {
-    List<InetSocketAddress> addresses = addresses(party);
-    if (addresses.isEmpty()) {
-      fail(party, "this node's config has no address for it under [neighbours]");
-      return;
-    }
-    int turn = chosen.getOrDefault(party, 0);
-    send(party, addresses.get(turn), datagram);
-    if (turn == 1 && listed(party).size() == 1) {
-      // A lone address may be a station that sends from another socket, and is still the only way.
-      send(party, addresses.getFirst(), datagram);
-    }
+    sendPaid(party, datagram, false, () -> true);
   }
 
   @Override
   public void answer(String party, byte[] datagram) {
-    send(party, datagram);
-    InetSocketAddress other = unlisted.get(party);
-    if (other != null && chosen.getOrDefault(party, 0) < listed(party).size()) {
-      send(party, other, datagram);
-    } else if (other != null && listed(party).size() > 1) {
-      // Probes are answers too, and after a cut nothing else would bring the turn back.
-      listed(party).forEach(address -> send(party, address, datagram));
+    sendPaid(party, datagram, true, () -> true);
+  }
+
+  @Override
+  public void sendPaid(String party, byte[] datagram, boolean answer, BooleanSupplier paid) {
+    if (addresses(party).isEmpty()) {
+      fail(party, "this node's config has no address for it under [neighbours]");
+      return;
     }
+    for (InetSocketAddress address : targets(party, answer)) {
+      if (paid.getAsBoolean()) {
+        send(party, address, datagram);
+      }
+    }
+  }
+
+  private Set<InetSocketAddress> targets(String party, boolean answer) {
+    int turn = chosen.getOrDefault(party, 0);
+    Set<InetSocketAddress> targets = new LinkedHashSet<>(List.of(addresses(party).get(turn)));
+    InetSocketAddress other = unlisted.get(party);
+    if (answer && other != null) {
+      targets.add(other);
+    }
+    // A lone address may be a station that sends from another socket, and is still the only way.
+    // Probes are answers too, and after a cut nothing else would bring the turn back.
+    if (turn == listed(party).size() && (answer || turn == 1)) {
+      targets.addAll(listed(party));
+    }
+    return targets;
   }
 
   private void send(String party, InetSocketAddress address, byte[] datagram) {

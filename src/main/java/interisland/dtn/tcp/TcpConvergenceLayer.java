@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -151,6 +152,15 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       Collections.rotate(peer.sessions, -1);
     } else {
       datagrams.silent(party);
+    }
+  }
+
+  @Override
+  public void sendPaid(String party, byte[] bundle, boolean answer, BooleanSupplier paid) {
+    if (peers.containsKey(party)) {
+      ConvergenceLayer.super.sendPaid(party, bundle, answer, paid);
+    } else {
+      datagrams.sendPaid(party, bundle, answer, paid);
     }
   }
 

@@ -83,6 +83,9 @@ class UdpConvergenceLayerTest {
                   wire.answer("mars", new byte[] {3});
                   wire.silent("mars");
                   wire.send("mars", new byte[] {4});
+                  wire.sendPaid(
+                      "mars", new byte[] {5}, false, List.of(true, false).iterator()::next);
+                  wire.send("mars", new byte[] {6});
                 });
             return Optional.of("mars");
           });
@@ -92,6 +95,8 @@ class UdpConvergenceLayerTest {
       assertThat(receive(moved).getData()[0]).isEqualTo((byte) 3);
       assertThat(receive(moved).getData()[0]).isEqualTo((byte) 4);
       assertThat(receive(listed).getData()[0]).isEqualTo((byte) 4);
+      assertThat(receive(moved).getData()[0]).isEqualTo((byte) 5);
+      assertThat(receive(listed).getData()[0]).as("only one copy was paid").isEqualTo((byte) 6);
     }
   }
 

@@ -48,6 +48,19 @@ class ScenarioTest {
   }
 
   @Test
+  void thePlanHasTheCapAndNotTheModem() throws IOException {
+    Scenario scenario =
+        read(
+            TEXT.replace(
+                "loss = 0.01", "real_bits_per_s = 9600\nmtu = 1280\nmax_bytes_per_day = 16000"));
+    assertThat(scenario.contacts().getFirst().noise().modem())
+        .isEqualTo(new Scenario.Modem(9600, 1280));
+    assertThat(scenario.plan(0))
+        .allMatch(
+            contact -> contact.maxBytesPerDay() == 16_000 && contact.bitsPerSecond() == 2_000_000);
+  }
+
+  @Test
   void readsWholeNumbersAndFractionsAlike() throws IOException {
     Scenario scenario = read(TEXT);
     assertThat(scenario.speed()).isEqualTo(2.5);
