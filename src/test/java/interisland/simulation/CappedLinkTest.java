@@ -65,7 +65,9 @@ class CappedLinkTest {
     world.await(updater.apply(List.of(new Transaction(Name.of("shore."), List.of(), records))));
     run(HOUR);
     assertThat(alarms()).anyMatch(alarm -> alarm.contains("holds back changes"));
-    miss(0);
+    for (int host = 0; host < 4; host++) {
+      miss(host);
+    }
     for (int restart = 0; restart < 3; restart++) {
       machine("shore").kill();
       machine("shore").start();

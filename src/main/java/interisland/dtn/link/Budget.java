@@ -29,6 +29,9 @@ final class Budget {
   /** A full bundle, in as many fragments as it may take. */
   private static final int LARGEST_FRAME_BYTES = 2200;
 
+  /** Most requests, replies and reports are smaller. */
+  private static final int USUAL_FRAME_BYTES = 400;
+
   private static final int ADVANCES_A_DAY = 64;
   private static final int KEPT_ONE_IN = 4;
 
@@ -37,6 +40,9 @@ final class Budget {
   private @Nullable Spending spending;
   private long recorded = -1;
   private long told = -1;
+
+  /** What must be left for a frame to be tried. It rises once one has not fitted. */
+  private int neededBytes = USUAL_FRAME_BYTES;
 
   Budget(String party, Custody custody) {
     this.party = party;
@@ -53,11 +59,13 @@ final class Budget {
   }
 
   Leave leave(Window window, long now) {
-    long left =
-        window.maxBytesPerDay() - spending(window, now).inLastDay(now) - LARGEST_FRAME_BYTES;
-    return left < 0
-        ? Leave.NOTHING
-        : left < window.maxBytesPerDay() / KEPT_ONE_IN ? Leave.URGENT : Leave.ALL;
+    long left = window.maxBytesPerDay() - spending(window, now).inLastDay(now);
+    if (left < neededBytes) {
+      return Leave.NOTHING;
+    }
+    return left - LARGEST_FRAME_BYTES < window.maxBytesPerDay() / KEPT_ONE_IN
+        ? Leave.URGENT
+        : Leave.ALL;
   }
 
   /** Counts a datagram as sent, unless it must not leave. */
@@ -68,6 +76,8 @@ final class Budget {
             && recorded >= 0
             && next.total() <= recorded + advance(window);
     spending = fits ? next : spending;
+    neededBytes =
+        next.inLastDay(now) > window.maxBytesPerDay() ? LARGEST_FRAME_BYTES : USUAL_FRAME_BYTES;
     return fits;
   }
 

@@ -221,6 +221,7 @@ final class HopSender implements OutboundSession.Outcomes {
               .distinct()
               .toList();
       lanes.removeAll(capped);
+      current.encoder.retireBelow(Ranges.LIMIT); // what is kept for misses buys no repair
     }
   }
 
