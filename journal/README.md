@@ -111,6 +111,10 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
 | [pulses](pulses.md) | heartbeats outside the ordered stream |
+| [repair-behind](repair-behind.md) | a backlog first, and its repair after it |
+| [modelled-columns](modelled-columns.md) | an arithmetic coder for references and counts |
+| [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
+| [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
 | [shared-letters](shared-letters.md) | one message for several islands |
 | [routing](routing.md) | routing over the contact plan |
 | [failed-links](failed-links.md) | routing round a failed link |
@@ -747,7 +751,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |
 | K99. Half of a link's 15 s contacts are missed, or Earth's leader dies after a cut. Catching up meets its target in only 22 of 36 runs, and 8 of 9. | a feature or speed, and left |  |
-| K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | partly fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
+| K100. A link planned at 2 Mbit/s really carries 128 kbit/s. The sender does not slow down, 85% of its bytes are dropped, and the status says "healthy". | fixed | [notes](bugs/k100-link-thinner-than-planned.md) |
 | K101. A ticket's `expected_at` is wrong by over 10% for 32 of 145 tickets on a thin lossy link. After an unplanned cut it was once 40 minutes late. | a feature or speed, and left |  |
 | K102. A planned blackout at ten times the size raises `history-held` at Earth, and advises dismissing Tharsis. The guide says that a planned blackout raises no alarm. | fixed | [notes](bugs/k102-planned-blackout-raises-history-held.md) |
 | K103. A zone moves while some islands run 0.2.0 (9793e0a). They raise `foreign-zone`. Islands on this version can also show it for ten minutes after a move. | fixed, but at islands of 0.2 | [notes](bugs/k103-move-raises-foreign-zone.md) |

@@ -52,3 +52,15 @@ Four tests of rollbacks failed, in which the transport is a stand-in that detect
 - An idle link that dies is found silent after two round trips, not one. Any other traffic finds it as before. A way that only loses pulses further on raises `island-silent` at the subscriber, and no `unacknowledged` at the origin.
 - A hub sends each subscriber's pulse in a packet of its own, where several stream frames shared one. This was not measured.
 - Only readers replace a pulse by the next. A relay cannot tell whose feed one belongs to, so it holds all that come while its contact is closed, as it did heartbeats.
+
+## Replacing the last, and carrying the reports
+
+The design above took 1.03 MB a day with IP headers, before any keepalive, and a relay held 960 pulses of each feed through a gap of 16 hours. Three changes followed, measured together.
+
+- A pulse names a topic outside its seal: the number of its origin. A custodian holds one for each source, destination and topic. So a relay now learns which origins an island follows.
+- It is released as it leaves, and never sent again.
+- Its report rides on the next pulse that goes back, or else leaves at most every 65 s.
+
+Two feeds now take 0.77 to 0.78 MB a day with headers at any delay, and 0.96 with [keepalives](real-rate.md#nat). A dead idle link is found up to two minutes later.
+
+At first any answer cleared all doubt. But reports keep coming for a light time after a cut, which hid it for a further round trip. An answer now clears only the pulses that it can have seen.

@@ -19,3 +19,5 @@ K100. Found by the independent check of an earlier version.
 A link that loses most packets in bursts, with 64 in a row between them, can still clear it while little waits.
 
 **An independent check of the fix reports:** "Through a proxy, 65% loss raised link-lossy. With loss down to 15% and the backlog drained, it was still raised after 337 s, though every update arrived."
+
+**Since 0.5** the sender [finds the real rate](../real-rate.md), and that test passes.

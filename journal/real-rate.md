@@ -1,0 +1,52 @@
+# Following the link that is there
+
+## The rate
+
+A modem that had fallen back from 2 Mbit/s to 64 kbit/s was offered 1,416 kB for a change of 242. The trouble is that a sender cannot tell a full link from a noisy one by the loss, and on a noisy one slowing down only loses time.
+
+| sign of a full link | why not |
+|---|---|
+| any loss, as in TCP | 5% of random loss would cost most of the link. |
+| a growing delay | A policer has no queue, and a full queue has stopped growing. |
+| gaps between arrivals | The socket is read in batches of up to 60 ms. |
+| **send less, and see whether the loss falls** | Chosen, and the only one built. It needs no queue and no exact clock. |
+
+A report now says which symbol came last, and when. Four samples in a row must be bad, since a burst or a cut spoils one or two. A long hop tries the lower rate for only 128 packets or 3 s, and does not keep to it while it awaits the verdict.
+
+That alone is too late for a small change, which has left before the first report. So a short hop halves its rate for every 16 packets by which it outruns its reports, until it has measured.
+
+| `RealLinkTest`, planned at 2 Mbit/s, first version | time against the least | bytes against the payload |
+|---|---|---|
+| 1 Mbit/s | 1.05 | 1.11 |
+| 64 kbit/s | 1.07 | 1.17 |
+| 9.6 kbit/s | 1.08 | 1.53 |
+| 256 kbit/s, 5 s away | 1.04 | 1.47 |
+| full rate with random loss of 10, 30, 50% | 1.00, 1.01, 1.05 | |
+| 30% in bursts of 10 | 1.08 | |
+
+On real processes the modem above is offered 390 and 411 kB in two runs, and the change is there in 32 s.
+
+**Wrong guesses.** The wary start first allowed 32 packets at any rate, and a link of 1 Gbit/s carried a quarter of what it could in its first second. It now allows 0.2 s of the plan.
+The test first allowed 1.5 times the payload, which 9.6 kbit/s missed at 1.52. The waste comes before the first verdict, whatever the payload, so the test now bounds the two apart.
+
+**What it costs.** A real rate within a fifth of the plan's passes for loss. Each step on a long hop takes a round trip, and a new leader starts again.
+
+## The packet's size
+
+A tunnel that dropped datagrams over 1,420 bytes stopped a feed for good. Packets are sealed at their source, so a hop cannot cut them anew, and smaller packets everywhere would tax every link. So the hop sends the bundle as BPv7 fragments.
+Only their number matters, which leaves four sizes to try. The data is the probe: a large packet that is lost twice while the neighbour answers steps down. A wrong step costs 6%, and a padded probe takes it back after 16 packets.
+The change now arrives in 17 s; it took 34 while each loss waited for a further answer.
+
+**Wrong guesses.** Only packets over the next size counted as large. The simulation drew a path of 675 bytes, where a packet of 600 was lost for ever. And the pacer forgave any debt over one full datagram, so eight fragments overran the modem.
+
+## NAT
+
+Behind a NAT, changes resumed 451 s after a cut, since only the far side could reopen the way and it had nothing to say.
+
+| keepalive every 25 s | MB a day beside two feeds' 0.78 |
+|---|---|
+| an authentic probe, 89 bytes | 0.51, by arithmetic |
+| **four zero bytes** | 0.18 |
+
+Zeros cannot announce a new address, so a party that has heard nothing for 70 s sends probes. Changes resumed after 8 and 26 s in two runs, and at 2.4 kbit/s after 29 and 6 s, for cuts of 20 and 100 s.
+There the wait for one report is five minutes, so a short hop that answers nothing for 18 s and four packets' time now counts as silent.
