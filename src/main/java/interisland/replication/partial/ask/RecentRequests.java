@@ -1,74 +1,90 @@
 package interisland.replication.partial.ask;
 
-import interisland.dns.Name;
 import interisland.replication.partial.wire.Turn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the outstanding names that were lately asked for, so that a forecast need not read the
- * store. It may forget any name, and once in billions of calls it mistakes one for another. So no
- * command may depend on it. The state loop writes, and any thread may read.
+ * A cache of the {@link Outstanding} names that were lately used, in one array of at most 12 MiB.
+ * It may forget any name at any time. Its owner's lock guards it.
  */
 final class RecentRequests {
   private static final int MAX_SLOTS = 1 << 18;
-
-  /** A slot has the name's hash, the time of its request, and its number and level. */
-  private static final int WORDS = 3;
-
   private static final int WAYS = 4;
+
+  // A slot's words, after two of the key. The first is 0 in a free slot.
+  private static final int PLACE = 2;
+  private static final int SENT_AT = 3;
+  private static final int NUMBER = 4;
+  private static final int REST = 5;
+  private static final int WORDS = 6;
 
   private long[] words = new long[WAYS * WORDS];
   private int evictions;
 
-  synchronized @Nullable Fetch find(String origin, Name name) {
-    int at = place(name.hash());
-    long queued = words[at + 2];
-    return words[at] == name.hash()
-        ? new Fetch(origin, words[at + 1], (int) (queued % Turn.LEVELS), queued / Turn.LEVELS)
-        : null;
+  Outstanding.@Nullable Kept find(Outstanding.Key key) {
+    int at = slot(key.high(), key.low());
+    if (!holds(at, key.high(), key.low())) {
+      return null;
+    }
+    long rest = words[at + REST];
+    Turn turn = new Turn((int) (rest >>> 16) & 0xff, (int) (rest >>> 8) & 0xff);
+    var wanted =
+        new Origin.Wanted(
+            words[at + SENT_AT], turn, rest >>> 24, words[at + NUMBER], (rest & 1) != 0);
+    return new Outstanding.Kept(words[at + PLACE], (rest & 2) != 0, wanted);
   }
 
-  synchronized void note(Name name, Origin.Wanted wanted) {
-    put(name.hash(), wanted.sentAt(), wanted.number() * Turn.LEVELS + wanted.shared().level());
-    if (evictions > slots() / 16 && slots() < MAX_SLOTS) {
-      long[] old = words;
-      words = new long[2 * old.length];
-      evictions = 0;
-      for (int at = 0; at < old.length; at += WORDS) {
-        if (old[at] != 0) {
-          put(old[at], old[at + 1], old[at + 2]);
-        }
-      }
+  void note(Outstanding.Key key, Outstanding.Kept kept) {
+    int at = slot(key.high(), key.low());
+    boolean evicts = words[at] != 0 && !holds(at, key.high(), key.low());
+    Origin.Wanted wanted = kept.wanted();
+    int flags = (wanted.twoAnswers() ? 1 : 0) | (kept.amended() ? 2 : 0);
+    words[at] = key.high();
+    words[at + 1] = key.low();
+    words[at + PLACE] = kept.place();
+    words[at + SENT_AT] = wanted.sentAt();
+    words[at + NUMBER] = wanted.number();
+    words[at + REST] =
+        wanted.waiters() << 24 | wanted.turn().level() << 16 | wanted.turn().weight() << 8 | flags;
+    if (evicts && slots() < MAX_SLOTS && ++evictions > slots() / 64) {
+      grow();
     }
   }
 
-  synchronized void forget(Name name) {
-    int at = place(name.hash());
-    if (words[at] == name.hash()) {
+  void forget(Outstanding.Key key) {
+    int at = slot(key.high(), key.low());
+    if (holds(at, key.high(), key.low())) {
       words[at] = 0;
     }
   }
 
-  private void put(long hash, long sentAt, long queued) {
-    int at = place(hash);
-    evictions += words[at] == 0 || words[at] == hash ? 0 : 1;
-    words[at] = hash;
-    words[at + 1] = sentAt;
-    words[at + 2] = queued;
+  private void grow() {
+    long[] old = words;
+    words = new long[2 * old.length];
+    evictions = 0;
+    for (int at = 0; at < old.length; at += WORDS) {
+      if (old[at] != 0) {
+        System.arraycopy(old, at, words, slot(old[at], old[at + 1]), WORDS);
+      }
+    }
   }
 
-  /** The hash's slot, or else a free one, or else the one that it is to take over. */
-  private int place(long hash) {
-    int first = (int) hash & (slots() - 1);
-    int free = first * WORDS;
-    for (int way = 0; way < WAYS; way++) {
-      int at = (first ^ way) * WORDS;
-      if (words[at] == hash) {
+  /** The key's slot, or else a free one, or else the one that it is to take over. */
+  private int slot(long high, long low) {
+    int home = (int) low & (slots() - 1);
+    int free = home * WORDS;
+    for (int way = WAYS - 1; way >= 0; way--) {
+      int at = (home ^ way) * WORDS;
+      if (holds(at, high, low)) {
         return at;
       }
       free = words[at] == 0 ? at : free;
     }
     return free;
+  }
+
+  private boolean holds(int at, long high, long low) {
+    return words[at] == high && words[at + 1] == low;
   }
 
   private int slots() {
