@@ -117,6 +117,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [modelled-columns](modelled-columns.md) | an arithmetic coder for references and counts |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
+| [agents](agents.md) | another implementation's agent as a queue, and a day through ION |
+| [tcp](tcp.md) | large bundles by TCPCL version 4 and STCP |
 | [shared-letters](shared-letters.md) | one message for several islands |
 | [routing](routing.md) | routing over the contact plan |
 | [failed-links](failed-links.md) | routing round a failed link |
