@@ -152,7 +152,7 @@ final class UdpWorker {
   private void receive(long now) {
     long quiet = intake.receive(open);
     crew.took(open.size(), now);
-    pace.took(open.size(), open.isFull(), quiet, now);
+    pace.took(open.size(), open.isFull(), quiet, open.endsWithLoopback(), now);
     if (shedding.drops(open.size(), open.isFull(), quiet, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();

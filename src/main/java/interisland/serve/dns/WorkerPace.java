@@ -19,6 +19,9 @@ final class WorkerPace {
   /** In mean intervals. Independent clients leave so long a lull in one gap of 400. */
   private static final int LULL = 6;
 
+  /** A network card may hold arrivals back for this long, to save interrupts. That is no lull. */
+  private static final long CARD_DELAY_NANOS = 300_000;
+
   /** A round that is this quick is always waited for. */
   private static final long LEAST_ROUND_NANOS = 1_000_000;
 
@@ -55,8 +58,9 @@ final class WorkerPace {
    *
    * @param full whether more may be waiting there
    * @param quietNanos how long ago the last of the queries arrived
+   * @param loopback whether they came through no card
    */
-  void took(int queries, boolean full, long quietNanos, long now) {
+  void took(int queries, boolean full, long quietNanos, boolean loopback, long now) {
     boolean remainder = backlog;
     backlog = full;
     if (queries == 0) {
@@ -69,9 +73,10 @@ final class WorkerPace {
     if (remainder) {
       return;
     }
+    long lull = Math.min(span / 2, LULL * span / queries + (loopback ? 0 : CARD_DELAY_NANOS));
     if (queries == 1 || queries >= ENOUGH_QUERIES) {
       gapNanos -= gapNanos / 4;
-    } else if (span > 2 * MAX_GAP_NANOS || quietNanos > Math.min(span / 2, LULL * span / queries)) {
+    } else if (span > 2 * MAX_GAP_NANOS || quietNanos > lull) {
       gapNanos /= 2;
     } else {
       gapNanos = Math.min(MAX_GAP_NANOS, gapNanos + gapNanos / 8 + PROBE_NANOS / queries);

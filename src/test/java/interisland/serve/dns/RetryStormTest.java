@@ -146,7 +146,7 @@ class RetryStormTest {
     }
     boolean full = queries.size() == UdpWorker.BATCH_SLOTS;
     long age = now - queries.getLast().sent();
-    pace.took(queries.size(), full, age, now);
+    pace.took(queries.size(), full, age, true, now);
     if (!shedding.drops(queries.size(), full, age, now)) {
       lobby.add(new Batch(queries, now));
       admittedAt = now;
