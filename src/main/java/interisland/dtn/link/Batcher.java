@@ -41,7 +41,7 @@ final class Batcher {
   static int size(Frame frame) {
     return switch (frame) {
       case Frame.Source source -> source.packet().length + FRAME_BYTES;
-      case Frame.Once once -> size(once.source());
+      case Frame.Once once -> once.toBytes().length + FRAME_BYTES;
       default -> 0;
     };
   }

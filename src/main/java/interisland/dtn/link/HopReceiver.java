@@ -18,6 +18,7 @@ final class HopReceiver {
 
   private static final long REPORT_REAL_MS = 25;
   private static final long MAX_REPORT_PAUSE_MS = 200;
+  private static final long SCARCE_REPORT_PAUSE_MS = 1000;
 
   private static final long QUEUED_REPORT_MS = 1000;
 
@@ -35,6 +36,11 @@ final class HopReceiver {
   private final BooleanSupplier full;
   private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
   private boolean probed;
+  private long rideAwaitedSince;
+
+  /** Whether pulses were lately reported, so that the next report waits for a pulse of ours. */
+  private boolean rideExpected;
+
   private int reportBytes;
   private long interval;
   private long loneInterval;
@@ -67,14 +73,41 @@ final class HopReceiver {
   }
 
   boolean hasWork() {
-    return probed || sessions.values().stream().anyMatch(InboundSession::owesReport);
+    return probed
+        || sessions.values().stream().anyMatch(each -> each.owesReport() && !awaitsRide(each));
+  }
+
+  /** The report for a pulse of ours to carry, if one is owed. */
+  Frame.@Nullable Report takeRider(long now) {
+    awaitRide(now);
+    return sessions.values().stream()
+        .filter(each -> each.isOfPulses() && each.hasNews())
+        .findFirst()
+        .map(each -> each.report(now, false))
+        .orElse(null);
+  }
+
+  /** Returns whether reports have just stopped waiting for a pulse of ours. */
+  boolean giveUpRide(long now) {
+    boolean late = rideExpected && Math.abs(now - rideAwaitedSince) >= PulseSender.RIDE_MS;
+    rideExpected &= !late;
+    return late;
+  }
+
+  private void awaitRide(long now) {
+    rideAwaitedSince = now;
+    rideExpected = true;
+  }
+
+  private boolean awaitsRide(InboundSession session) {
+    return rideExpected && session.isOfPulses();
   }
 
   /** Mission time until work may fall due, unless a packet is saved first. */
   double waitMs(long now) {
     double wait = probed ? 0 : Double.POSITIVE_INFINITY;
     for (InboundSession session : sessions.values()) {
-      if (session.owesReport() && !session.awaitsSaving()) {
+      if (session.owesReport() && !session.awaitsSaving() && !awaitsRide(session)) {
         wait = Math.min(wait, (double) (interval(session) - Math.abs(now - session.reportedAt())));
       }
     }
@@ -99,7 +132,9 @@ final class HopReceiver {
     interval = Math.max(QUEUED_REPORT_MS, timing.clock().during(REPORT_REAL_MS));
     loneInterval = interval;
     for (InboundSession session : sessions.values()) {
-      if (session.singleReportDue(now, interval) && (session.hasNews() || !full.getAsBoolean())) {
+      if (!awaitsRide(session)
+          && session.singleReportDue(now, interval)
+          && (session.hasNews() || !full.getAsBoolean())) {
         return session.report(now, false);
       }
     }
@@ -113,6 +148,8 @@ final class HopReceiver {
                 timing.clock().during(REPORT_REAL_MS),
                 REPORT_SHARE * window.sendingMs(reportBytes)),
             Math.min(MAX_REPORT_PAUSE_MS, timing.roundTrip() / 4096));
+    interval = window.isScarce() ? Math.max(interval, SCARCE_REPORT_PAUSE_MS) : interval;
+    boolean sparing = timing.isShort() || window.isScarce();
     loneInterval =
         timing.isShort()
             ? interval
@@ -120,10 +157,14 @@ final class HopReceiver {
                 interval,
                 Math.max(Copies.FIRST_AGE_MS, timing.roundTrip() / LONE_PAUSES_A_ROUND_TRIP));
     for (InboundSession session : sessions.values()) {
-      if (session.reportDue(now, interval(session), timing.isShort())
+      if (!awaitsRide(session)
+          && session.reportDue(now, interval(session), sparing)
           && (session.hasNews() || !full.getAsBoolean())) {
-        Frame.Report report = session.report(now, timing.isShort());
+        Frame.Report report = session.report(now, sparing);
         reportBytes = report.kept().length + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
+        if (session.isOfPulses()) {
+          awaitRide(now);
+        }
         return report;
       }
     }

@@ -66,6 +66,7 @@ public final class Link {
 
   private static final long BUSY_POLL_MS = 10;
   private static final long POLL_MS = 100;
+  private static final long CAPPED_POLL_MS = 2000;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
 
   /** A silent neighbour with nothing due rests this long for each one that is silent. */
@@ -107,6 +108,8 @@ public final class Link {
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Map<String, Batcher> batchers = new HashMap<>();
+  private final Map<String, Budget> budgets = new HashMap<>();
+  private final Set<Budget> spent = new LinkedHashSet<>();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
@@ -128,6 +131,7 @@ public final class Link {
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
     node.wire().greetWith(this::greeting);
+    custody.onReplaced(backlog::withdraw);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
 
@@ -153,6 +157,8 @@ public final class Link {
         .execute(
             () -> {
               leading = true;
+              budgets.clear();
+              spent.clear();
               progress = Progress.none();
               reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
@@ -317,6 +323,9 @@ public final class Link {
   }
 
   private void activateAll() {
+    topology.routes().plan().neighbours(topology.self()).stream()
+        .filter(name -> node.wire().needsKeepalives(name) && topology.knows(name))
+        .forEach(name -> untidy.add(neighbour(name)));
     neighbours.values().stream().filter(Neighbour::hasWork).forEach(each -> activate(each, 0));
     tickIn(0);
   }
@@ -457,7 +466,7 @@ public final class Link {
 
   /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
   private long sendOne(Neighbour neighbour, long now) {
-    Window window = neighbour.timing.window(now).orElse(null);
+    Window window = neighbour.timing.window(now).map(neighbour.sender.rate::limit).orElse(null);
     Optional.ofNullable(batchers.get(neighbour.name)).ifPresent(batch -> batch.flushIfOld(now));
     if (window == null || neighbour.timing.carrier() == Carrier.DISCONNECTED) {
       return POLL_MS;
@@ -470,12 +479,25 @@ public final class Link {
     if (wait > 0) {
       return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
     }
-    Frame frame = neighbour.next(window, now, node.wire().spareShare());
+    Budget.Leave leave = window.isCapped() ? budget(window).leave(window, now) : Budget.Leave.ALL;
+    neighbour.sender.allow(leave);
+    if (leave == Budget.Leave.NOTHING) {
+      return CAPPED_POLL_MS;
+    }
+    if (window.isCapped() && !budget(window).isRecorded(window, now)) {
+      reportProgress();
+      return BUSY_POLL_MS;
+    }
+    Frame frame = neighbour.next(window, now, window.isCapped() ? 0 : node.wire().spareShare());
+    if (frame == null && leave == Budget.Leave.URGENT && !neighbour.isExchanging()) {
+      return CAPPED_POLL_MS;
+    }
     if (frame == null) {
       double repairIn = neighbour.sender.waitMs(window, neighbour.timing);
       return pollMs(Math.min(repairIn, neighbour.receiver.waitMs(now)));
     }
     if (neighbour.timing.carrier() == Carrier.CONNECTED
+        && !window.isCapped()
         && Batcher.size(frame) > 0
         && !neighbour.sender.isSilent()) {
       pacer.sent(window, Batcher.size(frame) + TCP_OVER_UDP_BYTES);
@@ -483,6 +505,9 @@ public final class Link {
       return 0;
     }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
+      if (window.isCapped() && !budget(window).spend(window, datagram.length, now)) {
+        break;
+      }
       pacer.sent(window, datagram.length);
       if (isData(frame)) {
         node.wire().send(window.to(), datagram);
@@ -506,13 +531,22 @@ public final class Link {
 
   private void sendBatch(Neighbour neighbour, String to, Frame batch) {
     Keyring voice = neighbour.voices(topology.keyring(), batch).getFirst();
-    node.wire().send(to, bundle(neighbour, voice, batch, node.clock().now()));
+    long now = node.clock().now();
+    byte[] bundle = bundle(neighbour, voice, batch, now);
+    neighbour.sent(batch, bundle.length, now);
+    node.wire().send(to, bundle);
   }
 
   private List<byte[]> greeting(String party) {
     return topology.knows(party)
         ? datagrams(neighbour(party), new Frame.Probe(false), node.clock().now())
         : List.of();
+  }
+
+  private Budget budget(Window window) {
+    Budget budget = budgets.computeIfAbsent(window.to(), party -> new Budget(party, custody));
+    spent.add(budget);
+    return budget;
   }
 
   /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
@@ -530,19 +564,26 @@ public final class Link {
   private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
-      datagrams.add(bundle(neighbour, voice, frame, now));
-      neighbour.timing.agents(now).given(datagrams.getLast().length, now);
+      byte[] bundle = bundle(neighbour, voice, frame, now);
+      SizeFinder size = neighbour.sender.size;
+      boolean whole =
+          frame instanceof Frame.SizeProbe
+              || neighbour.timing.carrier() != Carrier.DATAGRAMS
+              || !size.splits(bundle.length);
+      datagrams.addAll(whole ? List.of(bundle) : BundleFraming.split(bundle, size.datagramBytes()));
+    }
+    for (byte[] datagram : datagrams) {
+      neighbour.sent(frame, datagram.length, now);
+      neighbour.timing.agents(now).given(datagram.length, now);
     }
     return datagrams;
   }
 
   private byte[] bundle(Neighbour neighbour, Keyring voice, Frame frame, long now) {
     byte[] bundle = envelopes.wrap(topology, voice, neighbour.name, frame, now);
-    if (neighbour.timing.agents(now).hasAgents() && frame.isUrgent()) {
-      bundle = Bundle.decode(bundle).expedited().encode();
-    }
-    neighbour.sent(frame, bundle.length);
-    return bundle;
+    return neighbour.timing.agents(now).hasAgents() && frame.isUrgent()
+        ? Bundle.decode(bundle).expedited().encode()
+        : bundle;
   }
 
   /** The real time to let pass for something that falls due after so much mission time. */
@@ -563,6 +604,11 @@ public final class Link {
       neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
       neighbour.sender.closeFlight();
       watchLoss(neighbour);
+      watchCap(neighbour);
+      keepAlive(neighbour, now);
+      if (neighbour.receiver.giveUpRide(now)) {
+        activate(neighbour, 0);
+      }
     }
     untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
     shareMemory();
@@ -573,8 +619,43 @@ public final class Link {
     }
   }
 
+  private void keepAlive(Neighbour neighbour, long now) {
+    if (leading && node.wire().needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
+      if (neighbour.checkKeepalive(now)) {
+        Window window = neighbour.timing.window(now).orElseThrow();
+        if (!window.isCapped() || budget(window).spendOnKeepalive(window, now)) {
+          node.wire().keepAlive(neighbour.name);
+        }
+      } else if (neighbour.keepalive.owesHail()) {
+        activate(neighbour, 0);
+      }
+    }
+  }
+
+  private void watchCap(Neighbour neighbour) {
+    String waiting = neighbour.sender.heldByCap();
+    if (waiting.isEmpty() || !topology.knows(neighbour.name)) {
+      node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
+    } else {
+      node.alarms()
+          .raise(
+              AlarmKind.LINK_CAPPED,
+              neighbour.name,
+              "max_bytes_per_day holds back "
+                  + waiting
+                  + ". They leave as earlier traffic becomes a day old");
+    }
+  }
+
   private void watchLoss(Neighbour neighbour) {
-    if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
+    if (neighbour.sender.isSlowerThanPlanned() && topology.knows(neighbour.name)) {
+      node.alarms()
+          .raise(
+              LOSSY,
+              neighbour.name,
+              "the link to it carries under half of the plan's rate, so messages are late. Check"
+                  + " the link, or lower that rate");
+    } else if (neighbour.sender.losesMost(node.clock().now()) && topology.knows(neighbour.name)) {
       node.alarms()
           .raise(
               LOSSY,
@@ -600,7 +681,9 @@ public final class Link {
             progress.ended(),
             progress.released(),
             astray,
-            astray.isEmpty() && silent.equals(reportedSilent) ? null : silent);
+            astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
+            spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
+    spent.clear();
     if (!all.isEmpty()) {
       reportedSilent = silent;
       progress = Progress.none();

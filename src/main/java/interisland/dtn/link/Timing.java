@@ -34,6 +34,9 @@ final class Timing {
   /** A shorter backlog is not worth a look at the plan. */
   private static final int FEWEST_IN_DEEP = 64;
 
+  /** Reports keep up with the packets on a way back that is at most this many times thinner. */
+  private static final int THINNEST_WAY_BACK = 16;
+
   private static final long RECHECK_MS = 60_000;
 
   private final Topology topology;
@@ -44,6 +47,9 @@ final class Timing {
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
   private Carrier carrier = Carrier.DATAGRAMS;
+
+  /** The rate that the link was found to carry, if that is below the plan's. */
+  private long realBitsPerSecond = Long.MAX_VALUE;
 
   /** The least that a deep backlog has, or -1 if that is not worked out for this window. */
   private long deepBytes = -1;
@@ -95,6 +101,10 @@ final class Timing {
     return roundTrip;
   }
 
+  void setRealRate(long bitsPerSecond) {
+    realBitsPerSecond = bitsPerSecond;
+  }
+
   boolean isShort() {
     return roundTrip < SHORT_HOP_MS;
   }
@@ -135,13 +145,27 @@ final class Timing {
 
   /** Whether the contact back will be open for a while when what leaves now arrives. */
   boolean isAnsweredAtOnce(long now) {
+    return wayBack(now).isPresent();
+  }
+
+  /** Whether the neighbour can tell us within moments what became of a packet that leaves now. */
+  boolean isReportedPromptly(Window out, long now) {
+    return isShort()
+        && !isQueued()
+        && out.to().equals(neighbour)
+        && out.endMs() - now > MARGIN_MS
+        && wayBack(now)
+            .filter(back -> back.bitsPerSecond() * THINNEST_WAY_BACK >= out.bitsPerSecond())
+            .isPresent();
+  }
+
+  private Optional<Window> wayBack(long now) {
     long arrival = now + roundTrip / 2;
     return topology
         .routes()
         .plan()
         .current(neighbour, topology.self(), arrival)
-        .filter(back -> back.endMs() - arrival > MARGIN_MS)
-        .isPresent();
+        .filter(back -> back.endMs() - arrival > MARGIN_MS);
   }
 
   /** Empty if the plan has no way there and back. */
@@ -155,7 +179,10 @@ final class Timing {
         MARGIN_MS
             + clock.during(MARGIN_REAL_MS)
             + (there.arrivalMs() - there.departureMs()) / 25
-            + PACKETS_THERE * slowestPacket(there)
+            + PACKETS_THERE
+                * Math.max(
+                    slowestPacket(there),
+                    BundleFraming.MAX_PACKET_BYTES * 8000L / realBitsPerSecond)
             + PACKETS_BACK * slowestPacket(back);
     long arrival = Math.max(there.arrivalMs(), agents.arrivalMs(sentAt));
     Route prompt = arrival == there.arrivalMs() ? back : back(arrival).orElse(back);

@@ -64,7 +64,6 @@ public final class RelayProcess {
     Store store = disk.open(config.data().resolve("store"));
     ThreadLoop loop = new ThreadLoop("link");
     var tcp = new TcpConvergenceLayer(wire, config.party().number(), loop, alarms);
-    tcp.use(config.tcp().neighbours());
     var node = new Link.Surroundings(loop, config.clock(), new SecureRandom(), alarms, tcp);
     var directory =
         new RelayDirectory(
@@ -80,6 +79,7 @@ public final class RelayProcess {
             .join();
     wire.start(loop, relay.link()::receive);
     tcp.start(config.tcp().listeners(), relay.link()::receive);
+    tcp.use(config.tcp().neighbours());
     RelayReport report = new RelayReport(config.party().name(), relay, directory, node);
     if (config.http().isPresent()) {
       // It serves until the process ends.
