@@ -9,7 +9,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [worst-day-rate](worst-day-rate.md) | the highest rate on the worst day, beside the peers |
 | [batching-lookups](batching-lookups.md) | one rule for gathering lookups, one socket, and taking the tuning out |
-| [af-xdp](af-xdp.md) | a trial of AF_XDP, and why it is not shipped |
+| [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
+| [warming-up](warming-up.md) | compiling the drain before a blackout ends |
+| [whole-zones](whole-zones.md) | the time to load, copy, transfer and restore whole zones, beside Knot |
 | [read-fence](read-fence.md) | keeping an island from showing an older serial |
 | [dns-port](dns-port.md) | the UDP port's system calls |
 | [lookup-in-java](lookup-in-java.md) | Java's share of a lookup, change by change |

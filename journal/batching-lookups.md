@@ -88,6 +88,21 @@ in which 12 to 17% of two seconds were late. Cold nodes also lose most of their 
 One burst came as the drain ended. The JVM's log shows `Responder.respond` and `Walk.answers` being thrown out of optimised code once during such a run, as a path ran for the first time, and we took that for the cause.
 But compiling every path from the start (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) gave 10.7 and 17.0% late at 280,000, beside 18.8 and 13.3% without, so it was not kept. The bursts were [explained later](worst-day-rate.md#the-burst), and pinning came back.
 
+## Behind a network card
+
+The lull was tuned on loopback, where each query arrives by itself. A card saves interrupts by delivering in bursts, and at a high rate the pause between two is longer than six mean intervals.
+So the workers took steady traffic for clients that wait, and kept their batches small. [The day over veth pairs](af-xdp.md#the-worst-day-over-veth-pairs) showed it: `fence-port` took 9.7% of a core, against 3 on loopback.
+
+A lull must now be 0.3 ms longer, unless the queries came from a loopback address. Two survivors by AF_XDP, polled every 0.2 ms, in turn on a busy machine. The generator fell behind in all of these, so the counts mean more than the CPU:
+
+| | before | after |
+|---|---|---|
+| at 120,000 a second: rounds a second that a gateway replies to | 2,034, 1,895, 1,757, 1,842 | 654, 684, 668, 646 |
+| `dns` and `fence-port`, % of a core | 41, 43, 44, 43 | 33, 34, 36, 32 |
+| a client with 100 queries outstanding, lookups a second | 72,000, 85,000 | **55,000, 53,000** |
+
+That is a real cost. A few clients that wait for their replies, such as `dnsperf` across a LAN, now wait about 0.5 ms longer for each. An island's hosts do not wait for each other, so the first rows won.
+
 ## What stops it
 
 A survivor at 320,000 a second, by `perf`, with both cores full (d563284), and the same build at 20,000. In % of a core:

@@ -34,7 +34,19 @@ The thread pauses between rounds, and has no low priority. Every pause of the co
 
 ## What it gains
 
-RESULTS
+`bench/first-light --seed 41` drains a third of the backlog, and a day later another third, at 20,000 lookups a second with no miss. These are a gateway's mean in each drain's first 15 s, in % of a core,
+for a build from before the warm-up and one with it, in turn on a busy machine. Every answer was right.
+
+| | without | with |
+|---|---|---|
+| cold: all | 57.6, 57.4, 60.1 | 47.3, 42.9, 41.8 |
+| the compilers | 14.7, 14.4, 15.0 | 5.7, 5.6, 5.2 |
+| `state` | 16.4, 15.8, 16.4 | 13.2, 11.8, 11.9 |
+| drained before: all | 36.8, 35.7, 34.8 | 36.3, 33.9, 35.8 |
+| the compilers | 2.2, 1.8, 1.6 | 2.0, 1.6, 1.9 |
+
+So it takes 14 of the 22 points that a cold gateway pays. **A gateway that has drained before gains nothing.** It costs a few seconds of CPU before the contact, most of which the drain would have spent compiling.
+Its own effect on the worst day's highest rate was not measured.
 
 ## What it does not do
 
