@@ -27,8 +27,8 @@ import java.util.Set;
  * @param replicate patterns of the remote zones that are pushed here whole
  * @param orders what it says of hidden zones, primaries, secondaries and resolvers
  * @param workers the number of threads that answer lookups over UDP
- * @param xdpInterface where plain UDP queries are taken by AF_XDP, which serves about half as
- *     many lookups again. It is off by default, since it needs privileges and goes round the host's
+ * @param xdpInterface where plain UDP queries are taken by AF_XDP, which serves about half as many
+ *     lookups again. It is off by default, since it needs privileges and goes round the host's
  *     firewall. Turn it on if lookups fill a gateway's processors. See journal/af-xdp.md.
  * @param ticketsPerAddress the most tickets that one address may have open, if not the default
  * @param waitForReply how long a DNS miss may be held if its reply is due by then, so that a new
