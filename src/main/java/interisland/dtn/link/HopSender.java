@@ -57,6 +57,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private static final int PROBE_SHARE_OF_A_CAP = 16;
   private static final long DAY_MS = 86_400_000;
   private static final long MAX_SHORT_PROBE_PAUSE_MS = 15_000;
+  private static final long UNHEARD_MS = 600_000;
 
   /**
    * A notice is repeated to a silent neighbour this seldom, and in one part in so many of the link.
@@ -538,6 +539,11 @@ final class HopSender implements OutboundSession.Outcomes {
         : first;
   }
 
+  /** Whether a near neighbour's last answer is too old to say that it still hears us. */
+  private boolean isLongUnheard(Window window, Timing timing, long now) {
+    return timing.isShort() && !window.isScarce() && now - answeredAt > UNHEARD_MS;
+  }
+
   /** Null if the lane has nothing from that index on. */
   private @Nullable Frame take(
       CustodyQueue lane, long from, Window window, Timing timing, long now) {
@@ -554,7 +560,7 @@ final class HopSender implements OutboundSession.Outcomes {
           released(lane, index.getAsLong(), index.getAsLong() + 1);
           continue;
         }
-        if (read.pulse() && !pulses.isDoubted(timing, now)) {
+        if (read.pulse() && !pulses.isDoubted(timing, now) && !isLongUnheard(window, timing, now)) {
           released(lane, index.getAsLong(), index.getAsLong() + 1);
           return pulses.send(packet, now);
         }
