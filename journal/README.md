@@ -71,6 +71,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
+| [tickets-in-pages](tickets-in-pages.md) | tickets and requests as appends, against flat rows that are indexed later |
+| [overload-of-misses](overload-of-misses.md) | bounding the misses that wait by their wait |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
 | [inboxes-after-a-restore](inboxes-after-a-restore.md) | one refusal, and an epoch for readers that share an inbox |
 | [answered-tickets](answered-tickets.md) | keeping a ticket answered, and inboxes after a restore |

@@ -1,6 +1,6 @@
 # How tickets are stored
 
-Issuing has since left the log, and most IDs are derived: see [the journals](ticket-journals.md).
+Issuing has since left the log, and most IDs are derived: see [the journals](ticket-journals.md). The rows have since become [pages](tickets-in-pages.md).
 
 ## The problem
 
