@@ -12,8 +12,8 @@ final class DeferredRepair {
   /** A loss holds up the messages behind it for this long at most. */
   static final long MAX_DEFERRAL_MS = 90_000;
 
-  /** Every packet is then still in the span at the next interruption but one. */
-  private static final int MAX_PACKETS = Span.MAX_SYMBOLS / 3;
+  /** Every packet then stays in the span for two interruptions. */
+  private static final int MAX_PACKETS = Span.MAX_SYMBOLS / 2;
 
   private double unrepaired;
   private boolean paying;

@@ -183,7 +183,9 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     if (silent) {
       backlog.setHold(neighbour, hold(timing, now));
-    } else {
+    }
+    // One whose plan has run out cannot report until the next has reached it.
+    if (!silent || answeredOnly) {
       size.answering(now);
     }
     schedule.forgetBefore(spared());

@@ -69,7 +69,7 @@ final class SizeFinder {
     }
   }
 
-  /** The neighbour is not silent. So small datagrams pass, and the last loss may be no cut. */
+  /** The neighbour answers. So small datagrams pass, and the last loss may be no cut. */
   void answering(long now) {
     triesFrom = awaitsAnswer ? now : triesFrom;
     awaitsAnswer = false;
