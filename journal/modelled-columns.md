@@ -29,7 +29,7 @@ The figures are kB of payload, and every segment was decoded and compared. The b
 | **and segments of twice the size** | 11,739 | 0.10 | | 117 | | 493 | |
 | and a mixing model for labels (`45d96804`) | 11,657 | 0.38 | no gain | 117 | | 492 | 589 |
 
-The real histories gain little: 0.1% and 3%. One is signatures, and the other is names with long repeats, which zstd finds. The root zone here is 22 versions of November 2016, more than in [the earlier study](real-histories.md).
+The real histories gain little: 0.1% and 3%. One is signatures, and the other is names with long repeats, which zstd finds. The root zone here is about 20 versions of November 2016, more than in [the earlier study](real-histories.md).
 
 The model for labels lost. It would save 0.35 s for a seventh of an edit's whole budget on every gateway, and nothing on real data.
 

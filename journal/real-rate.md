@@ -38,6 +38,7 @@ Only their number matters, which leaves four sizes to try. The data is the probe
 The change now arrives in 17 s; it took 34 while each loss waited for a further answer.
 
 **Wrong guesses.** Only packets over the next size counted as large. The simulation drew a path of 675 bytes, where a packet of 600 was lost for ever. And the pacer forgave any debt over one full datagram, so eight fragments overran the modem.
+Seed 300 drew a small path to an island whose plan had run out. It could report nothing until the new plan came, which did not fit, so an answer to a probe now counts too.
 
 ## NAT
 

@@ -8,7 +8,7 @@ The orbiter's hop to Mars has the same rate and added its own repairs, so both h
 ## The rules
 
 **A long hop** sends the backlog bare. [Spare repair](spare-repair.md) already followed it on the idle link, and makes good any loss. The repair that the packets would have had is kept as a debt, which spare repair pays.
-The backlog pauses for that debt only after 90 s or a third of the span, or when its contact is about to end. Requests and replies keep their own code, in another session, so a backlog's losses never stand in their way.
+The backlog pauses for that debt only after 90 s or half of the span, or when its contact is about to end. Requests and replies keep their own code, in another session, so a backlog's losses never stand in their way.
 
 **A short hop** needs no code for a backlog. A report that shows a gap has the packet sent again at once. The tail of repair stays, since nothing follows the last packets to show their gap.
 
@@ -59,4 +59,5 @@ Together they are worth about 2.5 s. At 2.4 kbit/s, 10 kB of random text took 14
 ## Wrong guesses
 
 - The wait for a report allowed for repair that comes at once. So packets that the repair had restored a minute later were sent again, 21 in one test. The wait now grows by the deferral, while later packets are still being reported.
+- The pause first came after a third of the span, or 14 MB. The benchmarks took it for the end of the root zone's backlog, since they leave out spare repair. They now wait longer. A pause is counted as spare repair, though the link was not idle.
 - We took the stall of a link that is thinner than planned for a matter of rate. Sending gaps again at once ended it alone, though not the flood.

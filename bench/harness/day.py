@@ -12,6 +12,10 @@ from harness.machine import Layout, Server, await_true, note
 from harness.workload import Workload
 
 IDLE_BEFORE_SKIP_S = 4
+
+# A longer backlog pauses for up to so long, while only spare repair leaves.
+UNBROKEN_BYTES = 20_000_000
+REPAIR_PAUSE_S = 15
 STALLED_AFTER_S = 20
 SKIP_TAKES_S = 5
 MAX_CROSSINGS = 12
@@ -100,6 +104,8 @@ def _send_backlog(lab: Lab) -> None:
     note("the contact opens")
     time.sleep(max(0, BLACKOUT_S + 1 - lab.now()))
     Traffic(lab, IDLE_BEFORE_SKIP_S).await_idle()
+    if lab.link_bytes()["earth>orbiter"] > UNBROKEN_BYTES:
+        Traffic(lab, REPAIR_PAUSE_S).await_idle()
     note(f"Earth has sent {lab.link_bytes()['earth>orbiter']:,} bytes")
 
 
