@@ -9,7 +9,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [worst-day-rate](worst-day-rate.md) | the highest rate on the worst day, beside the peers |
 | [batching-lookups](batching-lookups.md) | one rule for gathering lookups, one socket, and taking the tuning out |
-| [af-xdp](af-xdp.md) | a trial of AF_XDP, and why it is not shipped |
+| [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
+| [warming-up](warming-up.md) | compiling the drain before a blackout ends |
+| [whole-zones](whole-zones.md) | the time to load, copy, transfer and restore whole zones, beside Knot |
 | [read-fence](read-fence.md) | keeping an island from showing an older serial |
 | [dns-port](dns-port.md) | the UDP port's system calls |
 | [lookup-in-java](lookup-in-java.md) | Java's share of a lookup, change by change |
@@ -117,6 +119,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [modelled-columns](modelled-columns.md) | an arithmetic coder for references and counts |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
+| [agents](agents.md) | another implementation's agent as a queue, and a day through ION |
+| [tcp](tcp.md) | large bundles by TCPCL version 4 and STCP |
 | [shared-letters](shared-letters.md) | one message for several islands |
 | [routing](routing.md) | routing over the contact plan |
 | [failed-links](failed-links.md) | routing round a failed link |
