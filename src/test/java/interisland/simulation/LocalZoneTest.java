@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
+import interisland.external.xfr.ScriptedDialer;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
@@ -30,6 +34,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /** Zones that one island serves alone, on a line from hq by a hub to a shop. */
@@ -176,6 +183,73 @@ class LocalZoneTest {
     assertThat(machine("shop").gateway().island().feeds().isUnpromised(LAN)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aZoneThatMovesToItsApexPassesItsSerialHoweverFarAheadThatIs(boolean removedFirst) {
+    addLocal("shop", zone(LAN, "mine", 2026010100));
+    assertThat(ask("shop", LAN)).isEqualTo("mine at 2026010100");
+    if (removedFirst) {
+      order("shop", new OwnZoneCommand.Remove(LAN));
+    }
+    give("shop", "shop.", "lan.hq.");
+    if (!removedFirst) {
+      order("shop", new OwnZoneCommand.Remove(LAN));
+    }
+
+    byte[] copy = CopyCodec.encode(zone(LAN, "hq")).next();
+    order("shop", new OwnZoneCommand.Add(LAN, 2, 0, copy, true, World.DAY, false));
+    update("shop", LAN, "hq", "moved");
+
+    assertThat(ask("shop", LAN)).isEqualTo("moved at 2026010102");
+    assertThat(ask("hub", LAN)).isEqualTo("moved at 2026010102");
+  }
+
+  @Test
+  void theResolverTellsTheNamesOfARemovedOneOnlyOnceTheyArePublished() {
+    Name outside = Name.of("out.hq.");
+    Name apex = Name.of("films.out.hq.");
+    ScriptedDialer dialer = new ScriptedDialer();
+    dialer.script =
+        request -> {
+          Message reply =
+              ScriptedDialer.reply(request, Rcode.NOERROR, List.of(www(apex, "outside")));
+          reply.getHeader().setFlag(Flags.RA);
+          return List.of(reply);
+        };
+    world.starting = machine -> machine.gateway().callOut(dialer);
+    machine("hq").kill();
+    machine("hq").start();
+    world.run(10_000);
+    var way = new WayOut(outside, Servers.RESOLVER, World.DAY, 60, 100, List.of(Type.TXT));
+    order("hq", new OutsideCommand.Open(way));
+    assertThat(ask("shop", apex)).startsWith("outside");
+
+    addLocal("hq", apex, "mine");
+    var publish = new FeedCommand.Publish(List.of(new ZonePattern(apex)));
+    assertThatThrownBy(() -> order("hq", publish)).hasMessageContaining("not among");
+    order("hq", new OwnZoneCommand.Remove(apex));
+    assertThat(ask("shop", apex)).isEqualTo("NXDOMAIN");
+
+    order("hq", publish);
+    assertThat(ask("shop", apex)).startsWith("outside");
+  }
+
+  @Test
+  @KnownBug("local-zone-starves-subscriber")
+  void aSubscriberBehindAHubThatCoversItsZoneGetsItWhole() {
+    addLocal("hub", LAN, "mine");
+    order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    assertThat(ask("shop", LAN)).isEqualTo("hq at 1");
+    world.run(120_000);
+    update("hq", HQ, "hq", "beside");
+    update("hq", LAN, "hq", "a");
+    assertThat(ask("shop", HQ)).isEqualTo("beside at 2");
+    assertThat(ask("shop", LAN)).isEqualTo("a at 2");
+
+    Zone held = requireNonNull(machine("shop").gateway().fence().latest().zones().get(LAN));
+    assertThat(held.whole()).as("local-zone-starves-subscriber").isTrue();
+  }
+
   private void give(String island, String... suffixes) {
     Party old = requireNonNull(world.federation().party(island));
     List<Name> names = Stream.of(suffixes).map(Name::of).toList();
@@ -186,7 +260,12 @@ class LocalZoneTest {
   }
 
   private void addLocal(String island, Name apex, String text) {
-    byte[] copy = CopyCodec.encode(zone(apex, text)).next();
+    addLocal(island, zone(apex, text));
+  }
+
+  private void addLocal(String island, Zone zone) {
+    Name apex = zone.apex();
+    byte[] copy = CopyCodec.encode(zone).next();
     order(island, new OwnZoneCommand.Part(apex, 1, 0, copy, true, false, true));
     order(island, new OwnZoneCommand.Install(apex, 1, 1, World.DAY, false, null, true));
   }
@@ -245,7 +324,11 @@ class LocalZoneTest {
   }
 
   private static Zone zone(Name apex, String text) {
-    String head = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
+    return zone(apex, text, 1);
+  }
+
+  private static Zone zone(Name apex, String text, int serial) {
+    String head = "@ 300 IN SOA ns.@ root.@ " + serial + " 60 60 60 60\n@ 300 IN NS ns.@\n";
     return ZoneFiles.parse(head.replace("@", apex.toString()) + www(apex, text) + "\n", "zone");
   }
 

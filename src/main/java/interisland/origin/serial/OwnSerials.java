@@ -348,6 +348,17 @@ public final class OwnSerials {
         });
   }
 
+  /**
+   * Moves another origin's ceiling up to the last serial here, if that is later. It is for an apex
+   * that has had a local zone, whose serials that origin never knew.
+   */
+  public Ceiling pastLocal(Name apex, Ceiling ceiling) {
+    int here = serialAt(apex).orElse(ceiling.serial());
+    return Serials.isNewer(here, ceiling.serial())
+        ? new Ceiling(here, ceiling.room(), ceiling.at())
+        : ceiling;
+  }
+
   /** The line of an apex, with an own zone or without. */
   @Nullable Line lineAt(Name apex, ApexSerials record) {
     Zone zone = own(apex);

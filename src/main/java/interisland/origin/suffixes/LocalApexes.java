@@ -18,22 +18,30 @@ import java.util.stream.Stream;
 public final class LocalApexes {
   private static final byte[] TABLE = Keyspace.SUFFIXES.key(2).toBytes();
 
+  /** What has become of the last local zone at an apex. */
+  enum Standing {
+    PRESENT,
+    REMOVED,
+    /** It was removed, and the operator has since let the resolver tell its names. */
+    PUBLISHED
+  }
+
   private final Store store;
 
-  /** For each apex that has ever had a local zone, whether it has one now. */
-  private final Map<Name, Boolean> apexes = new HashMap<>();
+  /** Each apex that has ever had a local zone. */
+  private final Map<Name, Standing> apexes = new HashMap<>();
 
   LocalApexes(Store store) {
     this.store = store;
   }
 
   public boolean has(Name apex) {
-    return apexes.getOrDefault(apex, false);
+    return apexes.get(apex) == Standing.PRESENT;
   }
 
   /** The same, read from the store. */
   public static boolean has(Store store, Name apex) {
-    return Arrays.equals(store.get(key(apex)), Cbor.encode(true));
+    return Arrays.equals(store.get(key(apex)), Cbor.encode(Standing.PRESENT));
   }
 
   public Stream<Name> all() {
@@ -44,18 +52,28 @@ public final class LocalApexes {
     return apexes.containsKey(apex);
   }
 
+  /** Whether its local zone has been removed, and a resolver may still know that zone's names. */
+  public boolean awaitsPublish(Name apex) {
+    return apexes.get(apex) == Standing.REMOVED;
+  }
+
+  /** For an apex that {@link #awaitsPublish}. Only in a command. */
+  public void publish(Name apex) {
+    set(apex, Standing.PUBLISHED);
+  }
+
   /** Call it just before the zone is installed, so that it is never listed. Only in a command. */
   public void add(Name apex) {
-    set(apex, true);
+    set(apex, Standing.PRESENT);
   }
 
   void remove(Name apex) {
-    set(apex, false);
+    set(apex, Standing.REMOVED);
   }
 
-  private void set(Name apex, boolean present) {
-    apexes.put(apex, present);
-    store.put(key(apex), Cbor.encode(present));
+  private void set(Name apex, Standing standing) {
+    apexes.put(apex, standing);
+    store.put(key(apex), Cbor.encode(standing));
   }
 
   void reload() {
@@ -65,7 +83,7 @@ public final class LocalApexes {
         TABLE,
         row ->
             apexes.put(
-                Name.fromWire(row.key(), TABLE.length), Cbor.decode(row.value(), Boolean.class)));
+                Name.fromWire(row.key(), TABLE.length), Cbor.decode(row.value(), Standing.class)));
   }
 
   private static byte[] key(Name apex) {

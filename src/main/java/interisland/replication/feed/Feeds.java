@@ -12,7 +12,6 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Deed;
-import interisland.origin.suffixes.LocalApexes;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.wire.Context;
@@ -317,11 +316,15 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
   public boolean isHidden(Name apex) {
-    LocalApexes local = context.suffixes().local();
-    // A resolver may still know the names of a local zone that has been removed.
-    return registry().isHidden(apex)
-        || local.has(apex)
-        || (local.everHad(apex) && context.zone(apex) == null);
+    return registry().isHidden(apex) || context.suffixes().local().has(apex);
+  }
+
+  /**
+   * Whether a resolver may still know the names of a local zone that was at this vacant apex. That
+   * does not hide a zone which is added there.
+   */
+  public boolean isRemovedLocal(Name apex) {
+    return context.suffixes().local().awaitsPublish(apex) && context.zone(apex) == null;
   }
 
   public LocalPlaces localPlaces() {
@@ -473,8 +476,16 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Publish(var patterns) -> {
         List<Name> closed = hiding.closedAmong(patterns);
         List<ZonePattern> hidden =
-            patterns.stream().filter(each -> !closed.contains(each.name())).toList();
+            patterns.stream()
+                .filter(each -> !closed.contains(each.name()) && !hiding.isOnlyRemovedLocal(each))
+                .toList();
         boolean shown = hiding.announce(orders.publish(hidden));
+        shown |=
+            hiding.publishRemovedLocal(
+                patterns.stream()
+                    .map(ZonePattern::name)
+                    .filter(each -> !closed.contains(each))
+                    .toList());
         return hiding.open(closed) || shown;
       }
       case FeedCommand.Open(var suffixes) -> {

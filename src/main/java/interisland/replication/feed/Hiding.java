@@ -4,6 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.suffixes.LocalApexes;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Zone;
@@ -155,6 +156,23 @@ final class Hiding {
       }
     }
     return closed;
+  }
+
+  /** Whether it names a local zone that was removed, and is no hidden pattern. */
+  boolean isOnlyRemovedLocal(ZonePattern pattern) {
+    return context.suffixes().local().awaitsPublish(pattern.name())
+        && !registry.get().settings.hidden.contains(pattern);
+  }
+
+  /**
+   * Lets the resolver tell the names of any removed local zones among these, and says if any is.
+   */
+  boolean publishRemovedLocal(List<Name> apexes) {
+    LocalApexes local = context.suffixes().local();
+    List<Name> removed = apexes.stream().filter(local::awaitsPublish).distinct().toList();
+    removed.forEach(local::publish);
+    removed.stream().filter(apex -> context.zone(apex) == null).forEach(changed);
+    return !removed.isEmpty();
   }
 
   /** Opens those of our suffixes that are closed, and says whether any was. */

@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
@@ -149,8 +150,10 @@ record Taking(Context context, Registry registry, Hiding hiding) {
       return;
     }
     registry.tenures.outdate(name);
-    if (apex.ceiling() != null) {
-      serials.takeOver(name, apex.ceiling());
+    Ceiling ceiling = apex.ceiling();
+    if (ceiling != null) {
+      boolean hadLocal = context.suffixes().local().everHad(name);
+      serials.takeOver(name, hadLocal ? serials.pastLocal(name, ceiling) : ceiling);
     }
     // Names that come back to the zone which they left need no other.
     if (promise != null && !promise.isPartOfZoneAt(context.island())) {

@@ -173,6 +173,19 @@ class ZonesIT {
   }
 
   @Test
+  void theExportOfARemovedLocalZoneIsAddedHidden(@TempDir Path folder) throws IOException {
+    Path file = zone(folder, "till.earth.", 1, "safe A 10.0.4.1");
+    at("earth", "zone", "add", file, "--local").ok();
+    Files.writeString(file, at("earth", "zone", "export", "till.earth.").ok());
+    at("earth", "zone", "remove", "till.earth.").ok();
+
+    assertThat(at("earth", "zone", "add", file).ok()).contains("hidden from other islands");
+    at("earth", "update", "--zone", "earth.", "--add", "since.earth. 60 A 10.0.4.2").ok();
+    eventually(() -> assertThat(lab.dig("tharsis-1", "since.earth.")).contains("10.0.4.2"));
+    assertThat(lab.dig("tharsis-1", "safe.till.earth.")).contains("NXDOMAIN");
+  }
+
+  @Test
   void aDismissedIslandSubscribesAfresh() {
     at("earth", "dismiss", "tharsis").ok();
     at("earth", "update", "--zone", "earth.", "--add", "later.earth. 60 A 10.0.2.1").ok();

@@ -187,7 +187,7 @@ public interface ZoneLists {
 
       @Override
       public boolean isHidden(Name apex) {
-        return feeds.isHidden(apex);
+        return feeds.isHidden(apex) || feeds.isRemovedLocal(apex);
       }
 
       @Override
