@@ -211,8 +211,9 @@ class LocalZoneTest {
     ScriptedDialer dialer = new ScriptedDialer();
     dialer.script =
         request -> {
+          List<Rr> answer = request.getQuestion().getType() == Type.TXT ? List.of(www(apex, "outside")) : List.of();
           Message reply =
-              ScriptedDialer.reply(request, Rcode.NOERROR, List.of(www(apex, "outside")));
+              ScriptedDialer.reply(request, Rcode.NOERROR, answer);
           reply.getHeader().setFlag(Flags.RA);
           return List.of(reply);
         };
