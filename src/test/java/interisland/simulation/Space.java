@@ -27,6 +27,7 @@ public final class Space {
     final String from;
     final String to;
     final List<NoisyContact> contacts = new ArrayList<>();
+    final Caps caps = new Caps();
     private LinkModel model;
     private long bytes;
 
@@ -48,6 +49,10 @@ public final class Space {
       model = new LinkModel(contacts, List.of(), List.of(), random);
     }
 
+    private void count(int datagramBytes, long now) {
+      caps.count(datagramBytes, contacts, now);
+    }
+
     public long bytes() {
       return bytes;
     }
@@ -66,6 +71,7 @@ public final class Space {
   BiConsumer<String, byte[]> tap = (_, _) -> {};
 
   private final World world;
+  private long keepalives;
   private final Map<String, Direction> directions = new LinkedHashMap<>();
   private final Map<String, Station> stations = new HashMap<>();
   private final Map<String, Long> lastArrival = new HashMap<>();
@@ -136,6 +142,10 @@ public final class Space {
     stations.put(party, station);
   }
 
+  long keepalives() {
+    return keepalives;
+  }
+
   /** The socket of one of a party's receivers. */
   ConvergenceLayer wire(String from, int receiver, BooleanSupplier alive) {
     return new ConvergenceLayer() {
@@ -144,6 +154,17 @@ public final class Space {
         if (alive.getAsBoolean()) {
           carry(direction(from, to), receiver, datagram);
         }
+      }
+
+      @Override
+      public boolean needsKeepalives(String to) {
+        return true;
+      }
+
+      @Override
+      public void keepAlive(String to) {
+        keepalives++;
+        direction(from, to).count(KEEPALIVE_BYTES, world.now());
       }
 
       @Override
@@ -156,6 +177,7 @@ public final class Space {
   private void carry(Direction direction, int sender, byte[] datagram) {
     world.record(datagram);
     tap.accept(direction.from, datagram);
+    direction.count(datagram.length, world.now());
     direction.bytes += ConvergenceLayer.isSpare(datagram) ? 0 : datagram.length;
     direction.model.setDown(direction.down);
     if (!direction.down) {
