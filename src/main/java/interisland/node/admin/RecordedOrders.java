@@ -99,9 +99,9 @@ public final class RecordedOrders implements RouteGroup {
     String outcome = "unknown: the call broke off";
     try {
       route.handler().handle(call);
-      outcome = call.refusal().map(RecordedOrders::outcome).orElse("done");
+      outcome = call.refusal().map(refusal -> outcome(call, refusal)).orElse("done");
     } catch (Refusal refusal) {
-      outcome = outcome(refusal);
+      outcome = outcome(call, refusal);
       throw refusal;
     } finally {
       String ended = outcome;
@@ -112,7 +112,11 @@ public final class RecordedOrders implements RouteGroup {
   }
 
   /** An order that met no majority in time may still take effect. */
-  private static String outcome(Refusal refusal) {
+  private static String outcome(Call call, Refusal refusal) {
+    // A parser quotes what it cannot read, and the wrong file may have been a secret.
+    if (refusal.reason() == Refusal.Reason.INVALID && call.hasBody()) {
+      return "refused: the order or its body is not valid";
+    }
     return oneLine(
         (refusal.reason() == Refusal.Reason.UNAVAILABLE ? "unknown: " : "refused: ")
             + refusal.getMessage());

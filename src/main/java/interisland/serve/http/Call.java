@@ -188,6 +188,10 @@ public final class Call implements AutoCloseable {
     return body.stream();
   }
 
+  public boolean hasBody() {
+    return body.isAnnounced();
+  }
+
   /** The whole body. */
   public byte[] bytes(int limit) throws IOException {
     return body.bytes(limit);

@@ -114,6 +114,17 @@ class DiagnosisIT {
   }
 
   @Test
+  void aRefusedBodyIsNotQuotedAmongTheOrders() throws IOException {
+    String bearer = "Authorization: Bearer " + lab.endpoints().token();
+    String path = "/v1/admin/zones/add?zone=slip.earth.";
+    assertThat(lab.curl("earth-1", path, "-H", bearer, "--data-binary", "hushhush").status())
+        .isEqualTo(400);
+    eventually(
+        () -> assertThat(at("earth", "orders").ok()).containsPattern("slip.earth. +refused: "));
+    assertThat(at("earth", "orders").ok()).doesNotContain("hushhush");
+  }
+
+  @Test
   void ordersAndRefusalsOutliveTheGatewayThatTookThem() throws IOException {
     at("tharsis-1", "zone", "set", "tharsis.", "--stale-after", 999).ok();
     assertThat(at("tharsis-1", "zone", "remove", "none.tharsis.").status()).isOne();
