@@ -142,6 +142,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
+| [checking-fleets-and-sites](checking-fleets-and-sites.md) | a second look at local zones, shared changes, plan differences and the operator's new commands |
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
@@ -568,6 +569,12 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `unsound-copy-stalls-feed` | open | [notes](checking-ceilings-and-bases.md#the-stall) |
 | `restore_before_primary_add_lowers_serial` | fixed | [notes](checking-ceilings-and-bases.md#a-primary-that-the-backup-does-not-know) |
 | `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
+| `local-export-is-published` | fixed | [notes](checking-fleets-and-sites.md#mended) |
+| `removed-local-is-denied-for-good` | fixed | [notes](checking-fleets-and-sites.md#mended) |
+| `move-goes-below-local-serial` | fixed | [notes](checking-fleets-and-sites.md#mended) |
+| `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
+| `restore-forgets-local-serial` | open | [notes](checking-fleets-and-sites.md#open) |
+| `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |

@@ -211,9 +211,11 @@ class LocalZoneTest {
     ScriptedDialer dialer = new ScriptedDialer();
     dialer.script =
         request -> {
-          List<Rr> answer = request.getQuestion().getType() == Type.TXT ? List.of(www(apex, "outside")) : List.of();
-          Message reply =
-              ScriptedDialer.reply(request, Rcode.NOERROR, answer);
+          List<Rr> answer =
+              request.getQuestion().getType() == Type.TXT
+                  ? List.of(www(apex, "outside"))
+                  : List.of();
+          Message reply = ScriptedDialer.reply(request, Rcode.NOERROR, answer);
           reply.getHeader().setFlag(Flags.RA);
           return List.of(reply);
         };
@@ -249,6 +251,23 @@ class LocalZoneTest {
 
     Zone held = requireNonNull(machine("shop").gateway().fence().latest().zones().get(LAN));
     assertThat(held.whole()).as("local-zone-starves-subscriber").isTrue();
+  }
+
+  @Test
+  @KnownBug("restore-forgets-local-serial")
+  void aRestoreFromBeforeItWasAddedShowsNoOlderSerialOfTheZoneThatItCovered() {
+    assertThat(ask("shop", LAN)).isEqualTo("hq at 1");
+    Path backup;
+    try (var pinned = world.await(machine("shop").gateway().cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+    addLocal("shop", LAN, "mine");
+    assertThat(ask("shop", LAN)).isEqualTo("mine at 2");
+
+    var _ = world.site("shop").restoreClosed(backup, List.of(machine("shop")), 0, Map.of());
+    world.run(30_000);
+
+    assertThat(ask("shop", LAN)).as("restore-forgets-local-serial").isEqualTo("MISS");
   }
 
   private void give(String island, String... suffixes) {
