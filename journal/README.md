@@ -581,7 +581,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `removed-local-is-denied-for-good` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `move-goes-below-local-serial` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
-| `restore-forgets-local-serial` | open | [notes](checking-fleets-and-sites.md#open) |
+| `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |

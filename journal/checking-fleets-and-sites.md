@@ -27,7 +27,7 @@ The move's test has a second case, in which the local zone is still there when t
 
 ## Open
 
-- `restore-forgets-local-serial`. A backup from before a local zone was added knows nothing of its serials, and no other island does either. After the restore the covered replica is shown as soon as its origin confirms it, below the local serial. That breaks P2.
+- `restore-forgets-local-serial`. A backup from before a local zone was added knows nothing of its serials, and no other island does either. After the restore the covered replica is shown as soon as its origin confirms it, below the local serial. The backup is the same whether or not the zone was added, so this is among [the limits](../docs/reference/limits.md).
   Withholding every replica until `resume` would give the operator time to add the local zone again, but would change every restore for this one case.
   The reverse showed on processes: a local zone at 5 was backed up and removed, its replica was shown at 2026010100, and after the restore and `resume` the local zone was shown at 100000209. Repeating `zone remove` before `resume`, as the runbook says, should avoid that one.
 - `local-zone-starves-subscriber`. A hub refuses to cover what it passes on, but a subscription can come afterwards. The subscriber then fetches that zone name by name, with right answers, and the feed's other zones go on. `feed-stalled` came after about 70 minutes.

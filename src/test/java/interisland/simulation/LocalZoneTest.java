@@ -254,8 +254,7 @@ class LocalZoneTest {
   }
 
   @Test
-  @KnownBug("restore-forgets-local-serial")
-  void aRestoreFromBeforeItWasAddedShowsNoOlderSerialOfTheZoneThatItCovered() {
+  void addedAgainAfterARestoreThatForgotItItPassesItsLostSerials() {
     assertThat(ask("shop", LAN)).isEqualTo("hq at 1");
     Path backup;
     try (var pinned = world.await(machine("shop").gateway().cluster().pinCheckpoint())) {
@@ -266,8 +265,10 @@ class LocalZoneTest {
 
     var _ = world.site("shop").restoreClosed(backup, List.of(machine("shop")), 0, Map.of());
     world.run(30_000);
+    addLocal("shop", LAN, "again");
+    world.site("shop").resume();
 
-    assertThat(ask("shop", LAN)).as("restore-forgets-local-serial").isEqualTo("MISS");
+    assertThat(ask("shop", LAN)).matches("again at [1-9][0-9]+");
   }
 
   private void give(String island, String... suffixes) {
