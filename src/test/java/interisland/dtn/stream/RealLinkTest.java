@@ -39,7 +39,8 @@ class RealLinkTest {
     int messages = (int) (rate / 8 * 600 / 20_000);
     assertThat(deliver(messages)).as("ten minutes of payload").isLessThan(14 * MINUTE);
     long untilItIsKnown = PLANNED / 8 * (4 * delayMs + SECOND) / SECOND;
-    assertThat(there.bytes + there.spareBytes).isLessThan(messages * 25_000L + untilItIsKnown);
+    assertThat(there.bytes + there.spareBytes)
+        .isLessThan(Math.min(messages * 25_000L + untilItIsKnown, messages * 32_000L));
     assertThat(hop().bitsPerSecond()).isBetween(rate * 7 / 10, rate * 13 / 10);
   }
 
