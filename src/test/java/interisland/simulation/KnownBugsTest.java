@@ -3,6 +3,7 @@ package interisland.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
+import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -15,6 +16,7 @@ import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,32 @@ class KnownBugsTest {
     node.disk.setFreeBytes(1L << 40);
     assertThat(world.runUntil(node::serves, 30_000)).isTrue();
     assertThat(served).as("K76").isTrue();
+  }
+
+  /** Seed 9108 meets this with an own name, on an island that awaits `resume`. */
+  @Test
+  @KnownBug("full-disk-refuses-late")
+  void aGatewayThatItsDiskHasStoppedRefusesAMissAtOnce() {
+    world = new World(linked(island("earth", 1), island("mars", 1)), 1).start();
+    machine("mars").disk.setFreeBytes(0);
+    for (int i = 0; i < 20; i++) {
+      var _ = missAtMars("n" + i);
+      world.run(50);
+    }
+    assertThat(gateway("mars").cluster().status().condition()).isEqualTo(Condition.STOPPED);
+
+    var ticket = missAtMars("www");
+    boolean atOnce = world.runUntil(ticket::isDone, Availability.DEADLINE_MS);
+
+    world.run(1100);
+    assertThat(ticket.exceptionNow()).hasMessageContaining("disk is nearly full");
+    assertThat(atOnce).as("full-disk-refuses-late").isTrue();
+  }
+
+  private Future<?> missAtMars(String host) {
+    return gateway("mars")
+        .desk()
+        .issue(TicketHolders.REQUESTERS.getFirst(), Name.of(host + ".earth."), Type.A, false);
   }
 
   /**
