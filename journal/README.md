@@ -161,6 +161,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
+| [checking-the-core-and-its-tests](checking-the-core-and-its-tests.md) | records under faults, a second look at floors, addresses and ages, and fades that tested nothing |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [history-checker](history-checker.md) | checking the promises on real processes |
@@ -565,6 +566,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
 | `rolled-back-outlives-restore` | open | [notes](bugs/rolled-back-outlives-restore.md) |
+| `former-machine-counts-as-member` | fixed | [notes](checking-the-core-and-its-tests.md#two-machines-as-one-member) |
+| `full-disk-refuses-late` | open | [notes](checking-the-core-and-its-tests.md#a-late-refusal) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | fixed by [deeds](deeds.md) | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
