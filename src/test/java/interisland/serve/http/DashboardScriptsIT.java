@@ -48,11 +48,11 @@ class DashboardScriptsIT {
           return new Promise(nothing);
         },
       };
-      for (const [, names] of source.matchAll(/^import \\{(.*)\\}/gm)) {
+      for (const [, names] of source.matchAll(/^import \\{([^}]*)\\}/gm)) {
         names.split(",").forEach((name) => parts[name.trim()] ??= nothing);
       }
       const AsyncFunction = (async () => {}).constructor;
-      new AsyncFunction(...Object.keys(parts), source.replace(/^import .*/gm, ""))(
+      new AsyncFunction(...Object.keys(parts), source.replace(/^import [^;]*;/gm, ""))(
         ...Object.values(parts));
       """;
 
@@ -77,7 +77,7 @@ class DashboardScriptsIT {
         island: "mars", answering: true, time: new Date(now).toISOString(), alarms: [],
         post: { destinations: [] }, feeds: { origins: [origin], subscribers: [] },
       };
-      const code = source.replace(/^import .*|^export /gm, "");
+      const code = source.replace(/^import [^;]*;|^export /gm, "");
       const [contact, showBacklog] = new Function(code + "; return [contact, showBacklog];")();
       showBacklog(status, plan);
       return contact(status, plan) + document.body.textContent;
