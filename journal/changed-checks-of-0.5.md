@@ -81,3 +81,9 @@ No seed, rate, count of faults or time limit of the simulation, the history chec
 The record's operator no longer exports again, so a run stalls if it meets a stale export.
 The export read the view that lookups show, while any gateway raises the alarm once it has applied the deed. It now waits for all that any gateway has applied. Delaying the alarm instead would not have covered `party list`, or `zone-awaited` at the taker.
 One move in four draws hiding, in place of one in two. `MOVING_ZONE_IS_NOT_DENIED` is therefore off in up to a quarter of the seeds with a move, as it was on c1116320. The price is half as many moves with hiding.
+
+## A script that a checkpoint outran
+
+`damaged_blob_file_enters_checkpoints` must damage a file of values before any checkpoint has it. Its update of 24,000 records is too large for effects, and since 67815fab it makes a checkpoint due at once.
+The script then had no verdict in four runs of five. It now sends 12,000 records, after which no checkpoint came in 6 s. Its waits and assertions are the same.
+It passed five runs of five. With the comparison in `ValueFiles.check` taken out, it failed both runs with the original fault: the backup was accepted, and every IXFR failed.
