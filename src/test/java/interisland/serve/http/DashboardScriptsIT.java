@@ -24,7 +24,8 @@ class DashboardScriptsIT {
   private static final String UNTIL_OUTDATED =
       """
       const [source, replyMs, done] = arguments;
-      document.body.innerHTML = '<main></main><p id="span"><p id="filter"><p id="lookup">';
+      document.body.innerHTML = '<main></main><p id="span"><p id="filter"><p id="lookup">'
+        + '<p id="site-filter">';
       let now = 0, replies = 0, repliedAt = 0, tick;
       const nothing = () => {};
       const parts = {
