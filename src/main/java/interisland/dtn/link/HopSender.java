@@ -185,8 +185,8 @@ final class HopSender implements OutboundSession.Outcomes {
       backlog.setHold(neighbour, hold(timing, now));
     }
     // One whose plan has run out cannot report until the next has reached it.
-    if (!silent || answeredOnly) {
-      size.answering(now);
+    if ((!silent || answeredOnly) && size.shrinksOnAnswer(now)) {
+      rate.forget(); // it took the packets that were too large for signs of a full link
     }
     schedule.forgetBefore(spared());
     deferred.limitTo(spared());

@@ -116,6 +116,11 @@ final class RateFinder {
             && now - trialBegan >= timing.clock().during(TRIAL_REAL_MS);
   }
 
+  void forget() {
+    usual = 1;
+    endTrial((double) planned);
+  }
+
   void confirmed(long packets) {
     credit += PACKETS_A_CONFIRMED * packets;
   }

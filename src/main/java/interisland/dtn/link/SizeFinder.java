@@ -70,12 +70,14 @@ final class SizeFinder {
   }
 
   /** The neighbour answers. So small datagrams pass, and the last loss may be no cut. */
-  void answering(long now) {
+  boolean shrinksOnAnswer(long now) {
     triesFrom = awaitsAnswer ? now : triesFrom;
     awaitsAnswer = false;
-    if (losses > 0 && losses >= LOSSES * (stepBelow(suspectBytes) - step)) {
+    boolean shrinks = losses > 0 && losses >= LOSSES * (stepBelow(suspectBytes) - step);
+    if (shrinks) {
       moveTo(stepBelow(suspectBytes));
     }
+    return shrinks;
   }
 
   /** The next step at which this packet's bundle may be split. It may be past the last. */
