@@ -776,6 +776,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | fixed | [notes](bugs/k115-ordinary-input.md) |
 | K116. A lone survivor of an island cannot be backed up, and its zones cannot be exported. | a feature or speed, and left |  |
 | K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | fixed for NSD; for a silent secondary [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
+| Pieces of two batches of the directory are joined, which raises `bad-letter`. | open | [notes](bugs/pieces_of_two_batches_are_joined.md) |
 | K118. In a federation of 1,000 simulated islands, 271 of 33,933 updates from islands other than Earth arrived later than 1.2 times the plan's earliest time. The cause was not isolated. | a feature or speed, and left |  |
 | K119. Simulation seeds 208854, 314804, 325179 and 417154 fail, and about one seed in 10,000 fails in all. After the last fix only 90 seeds and those of the unit suite were run. | open; about the checks |  |
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |
