@@ -28,6 +28,8 @@ On real processes the modem above is offered 390 and 411 kB in two runs, and the
 
 **Wrong guesses.** The wary start first allowed 32 packets at any rate, and a link of 1 Gbit/s carried a quarter of what it could in its first second. It now allows 0.2 s of the plan.
 The test first allowed 1.5 times the payload, which 9.6 kbit/s missed at 1.52. The waste comes before the first verdict, whatever the payload, so the test now bounds the two apart.
+The wary start also took every missing report for a full link. A wiped relay whose plan has run out cannot report until it has the whole new plan, so a link of 64 kbit/s fell to 16, and the relay counted as silent with a third of its 90 packets unsent (`LostStateTest`).
+That plan now lowers no rate between a neighbour's answer to a probe and its first report.
 
 **What it costs.** A real rate within a fifth of the plan's passes for loss. Each step on a long hop takes a round trip, and a new leader starts again.
 

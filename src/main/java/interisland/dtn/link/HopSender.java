@@ -430,7 +430,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   void answered(Timing timing, long now) {
     if (silent) {
-      rate.silenceEnded();
+      rate.excuseUnreported();
     }
     answeredOnly |= silent;
     answeredAt = now;
@@ -503,6 +503,9 @@ final class HopSender implements OutboundSession.Outcomes {
       Frame source = take(lane, inTurn ? nextReminder(lane) : 0, window, timing, now);
 
       if (source != null) {
+        if (inTurn && answeredOnly) {
+          rate.excuseUnreported(); // the neighbour may need the whole reminder before it can report
+        }
         replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
         return source;
       }

@@ -120,8 +120,8 @@ final class RateFinder {
     credit += PACKETS_A_CONFIRMED * packets;
   }
 
-  /** What a cut has taken says nothing of the rate. */
-  void silenceEnded() {
+  /** What a cut has taken, or the neighbour cannot yet report, says nothing of the rate. */
+  void excuseUnreported() {
     credit = Math.max(credit, firstPackets());
   }
 
