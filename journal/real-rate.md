@@ -28,6 +28,8 @@ On real processes the modem above is offered 390 and 411 kB in two runs, and the
 
 **Wrong guesses.** The wary start first allowed 32 packets at any rate, and a link of 1 Gbit/s carried a quarter of what it could in its first second. It now allows 0.2 s of the plan.
 The test first allowed 1.5 times the payload, which 9.6 kbit/s missed at 1.52. The waste comes before the first verdict, whatever the payload, so the test now bounds the two apart.
+The wary start also took every missing report for a full link. A wiped relay whose plan has run out cannot report until it has the whole new plan, so a link of 64 kbit/s fell to 16, and the relay counted as silent with a third of its 90 packets unsent (`LostStateTest`).
+That plan now lowers no rate between a neighbour's answer to a probe and its first report.
 
 **What it costs.** A real rate within a fifth of the plan's passes for loss. Each step on a long hop takes a round trip, and a new leader starts again.
 
@@ -39,6 +41,7 @@ The change now arrives in 17 s; it took 34 while each loss waited for a further 
 
 **Wrong guesses.** Only packets over the next size counted as large. The simulation drew a path of 675 bytes, where a packet of 600 was lost for ever. And the pacer forgave any debt over one full datagram, so eight fragments overran the modem.
 Seed 300 drew a small path to an island whose plan had run out. It could report nothing until the new plan came, which did not fit, so an answer to a probe now counts too.
+In seed 404 the packets that were too large passed for a full link, and the rate fell to its floor of 1,200 bit/s, where one trial takes twenty minutes. The rate is now found anew when the size falls.
 
 ## NAT
 

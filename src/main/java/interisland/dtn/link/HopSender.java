@@ -186,8 +186,8 @@ final class HopSender implements OutboundSession.Outcomes {
       backlog.setHold(neighbour, hold(timing, now));
     }
     // One whose plan has run out cannot report until the next has reached it.
-    if (!silent || answeredOnly) {
-      size.answering(now);
+    if ((!silent || answeredOnly) && size.shrinksOnAnswer(now)) {
+      rate.forget(); // it took the packets that were too large for signs of a full link
     }
     schedule.forgetBefore(spared());
     deferred.limitTo(spared());
@@ -433,7 +433,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   void answered(Timing timing, long now) {
     if (silent) {
-      rate.silenceEnded();
+      rate.excuseUnreported();
     }
     answeredOnly |= silent;
     answeredAt = now;
@@ -506,6 +506,9 @@ final class HopSender implements OutboundSession.Outcomes {
       Frame source = take(lane, inTurn ? nextReminder(lane) : 0, window, timing, now);
 
       if (source != null) {
+        if (inTurn && answeredOnly) {
+          rate.excuseUnreported(); // the neighbour may need the whole reminder before it can report
+        }
         replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
         return source;
       }

@@ -116,12 +116,17 @@ final class RateFinder {
             && now - trialBegan >= timing.clock().during(TRIAL_REAL_MS);
   }
 
+  void forget() {
+    usual = 1;
+    endTrial((double) planned);
+  }
+
   void confirmed(long packets) {
     credit += PACKETS_A_CONFIRMED * packets;
   }
 
-  /** What a cut has taken says nothing of the rate. */
-  void silenceEnded() {
+  /** What a cut has taken, or the neighbour cannot yet report, says nothing of the rate. */
+  void excuseUnreported() {
     credit = Math.max(credit, firstPackets());
   }
 
