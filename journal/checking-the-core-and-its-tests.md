@@ -56,7 +56,7 @@ Seed 9108 of the simulation fails P5, with and without that mend. A lone gateway
 | `CutTest.aReplyDoesNotWaitForSpareRepair` | its workload changed after a failure. The cause is the same poll, before the reply is written, and the limit is the same |
 | `RealLinkTest.aThinnerLink...` | a new test, whose bound on bytes was reshaped after it failed. At 9.6 kbit/s it allowed 2.15 times the payload, where the first bound of 1.5 had failed at 1.52. It now also stops at 1.6 |
 | `restore_lowers_override_serial`, copied | only `resume` was added. It passes |
-| `damaged_blob_file_enters_checkpoints`, copied | only its guard changed. Its one run gave **no verdict**, as a checkpoint had the file before the script could damage it |
+| `damaged_blob_file_enters_checkpoints`, copied | only its guard changed. Its one run gave **no verdict**, as a checkpoint had the file before the script could damage it. `bf85dff9` then halved its records. On reading that is as strict: the file is still over 1 MiB, and the damaged byte and the assertion are the same |
 
 Three changes were not on the authors' list, and loosen nothing. `StoredNamesTest` skips the new `AlarmKind`, `RandomEditsTest` expects proofs too, and a simulated connection has a longer queue than a modem.
 
