@@ -37,7 +37,7 @@ The simulation's ending `Turns` leaves a minority behind and starts the others a
 | counting before the other voters have replied | `P3_SAVED_STAYS_SAVED`, seed 41: a view from before an acknowledged update |
 | no floor until there is a view | `P5_LOCAL_NAMES_AT_ONCE`, seed 15 |
 
-`FenceSimulationTest` also gives half of its restarts a floor from a peer, among changes of members. 600 seeds passed.
+`FenceSimulationTest` also gives half of its restarts a floor from a peer, among changes of members. 300 seeds passed.
 
 ## Passing lookups on
 
@@ -68,7 +68,32 @@ The first second is the JVM, the config's parser, TLS and linking native calls, 
 
 ## Results
 
-The test has given no verdict yet, since the machine was too busy for its generator.
+**The test has not passed.** Its generator fell behind in every run of the new code, so none has a verdict, and each had windows far over the limit of 1%. No other rule of the record was broken in any.
+
+| build | machine | seconds | late in the worst 10 s, % | windows over 1%, without the first |
+|---|---|---|---|---|
+| 18f08f70 | lightly loaded; judged | 70 | 6.8 | 2 of 6 |
+| 84d67813 | busy | 70, twice | 45; 2.3 | 1 of 6; 2 of 6 |
+| f7134a3e | busy | 70 | 1.9 | 1 of 6 |
+| 67875110 | up to twice as much work as cores | 300 | 29 | 9 of 29 |
+| fd052f3a | up to three times as much | 180 | 30 | 4 of 17 |
+| 18f08f70 | a third of the time withheld by the host | 70, three at once | 97 to 99 | 17 of 18 |
+| 6f39e007 | the same | 300, three at once | 92 to 100 | 67 of 87 |
+
+On one core a gateway counts after 1.5 to 2.4 s, and later on a crowded machine, against a target of 1.5. Lookups are still lost when two returns in a row take longer than two turns, since no gateway then has a view.
+
+`bench/come-back --seed 73 --misses 0 --away 15` ran three times at once for each build, at full size, on a guest whose host withheld a seventh of its time. The later build also has the cheaper edits and tickets.
+No answer was wrong and no serial older. The generator kept up in one run of six.
+
+| seconds from the start | target | 18f08f70 | 6f39e007, through a peer | 6f39e007, from its own table |
+|---|---|---|---|---|
+| idle | | 2.2, 2.9, 2.1 | 1.8, 1.6, 1.5 | 2.1, 1.9, 1.7 |
+| 15 s away in the drain | 1.5; 3 from its own table | 6.8, 7.4, 8.5 | 1.6, 2.6, 2.2 | **9.1, 9.2, 7.6** |
+| an empty disk | 3 | 6.0, 5.1, 5.0 | 4.4, 4.5, 3.8 | **5.8, 6.1, 5.4** |
+| the highest peak of memory, MiB | | 579, 539, 558 | | 657, 637, 687 |
+
+So the first answer comes three to four times sooner, and the gateway's own table no sooner, and perhaps later. Passing lookups on takes CPU from the return, which is the likely cause, but it was not timed apart.
+Next to try: pass only as many as leave the state loop its core, and refuse the rest.
 
 ## What the second reading found
 

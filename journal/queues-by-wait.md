@@ -23,7 +23,16 @@ With 32 batches while it keeps up, a real storm hid in them for half a second, s
 
 The cost is up to 3 MB more for a worker, and more rounds when they are slow and the load is over about 40,000 a second.
 
-The script still failed on a busy machine, with 3.6 to 29% late against 11 to 57% before.
+**The script still fails, and no run on real processes shows a gain.** These percentages were late, where 1 is allowed. The two builds ran in turn.
+
+| machine | 18f08f70 | with A, B and C |
+|---|---|---|
+| a guest with little else to do | 0.7 | 9.4 |
+| the same, while its host withheld an eighth to a third of its time | 75, 71 | 99.6, 44 |
+| a guest with three times as much work as cores | 6.1, 25, 46 | 19, 99, 7.1 |
+
+The generator fell behind in all but the first figure, so the others show nothing either way. In the first row the host withheld 0.7 s and 9 s. So the change rests on the model alone, and a loss is not ruled out.
+It needs three runs of each on an idle machine, and should be taken out if it does not win there.
 
 ## Updates past capacity
 
@@ -34,4 +43,16 @@ Signed updates waited for the `exchange` thread until 32 MiB were queued, and fo
 - TCP and HTTP are left to wait. Their clients are slowed by their own windows, and a refusal would break off a long upload.
 - The first version checked the key before it refused. That check runs at the priority of lookups, and `exchange` had none. On a crowded core 77 of 3,000 updates a second were on time.
 
-`bench/update-load` measures it.
+`bench/update-load --seconds 8` sends updates to a lone gateway on one core, from its first moment. 18f08f70 and a build just after 494dc53c ran in turn, on a machine that was busy with other work.
+The later build has other changes too, and the refusals and the thread's priority were not timed apart. Every serial agreed with the replies.
+
+| offered a second | saved within 0.5 s, before | after | the longest wait in s, before | after |
+|---|---|---|---|---|
+| 1,000 | 537; 589 | 978; 987 | 2.14; 2.18 | 0.65; 0.58 |
+| 2,000 | 366; 1,602; 1,144 | 1,950; 1,790; 1,840 | 3.67; 1.19; 2.45 | 0.54; 0.69; 0.7 |
+| 4,000 | 0; 0 | 3,275; 3,091 | 4.89; 4.13 | 0.99; 0.99 |
+| 8,000 | 0; 0; 0 | 6,098; 5,609; 5,999 | 4.68; 5.42; 5.14 | 1.34; 1.39; 1.16 |
+
+![Updates on time against the offered rate](update-load.png)
+
+The cost is that a cold gateway refuses a few updates at rates that it could have served late.

@@ -1,0 +1,21 @@
+"""Draws update-load.png from update-load.csv, which holds figures of bench/update-load."""
+
+import csv
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+
+HERE = Path(__file__).parent
+
+with open(HERE / "update-load.csv", newline="") as file:
+    rows = list(csv.DictReader(file))
+
+figure, panel = plt.subplots(figsize=(6, 3.6), layout="constrained")
+for version, marker in (("before", "x"), ("after", "o")):
+    own = [row for row in rows if row["version"] == version]
+    points = ([int(row[column]) for row in own] for column in ("offered_per_s", "on_time_per_s"))
+    panel.scatter(*points, marker=marker, label=version)
+panel.axline((0, 0), slope=1, color="grey", linestyle=":", label="all")
+panel.set(xlabel="updates offered a second", ylabel="saved within 0.5 s, a second")
+panel.legend()
+figure.savefig(HERE / "update-load.png", dpi=100)
