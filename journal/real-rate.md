@@ -40,6 +40,7 @@ The change now arrives in 17 s; it took 34 while each loss waited for a further 
 **Wrong guesses.** Only packets over the next size counted as large. The simulation drew a path of 675 bytes, where a packet of 600 was lost for ever. And the pacer forgave any debt over one full datagram, so eight fragments overran the modem.
 Seed 300 drew a small path to an island whose plan had run out. It could report nothing until the new plan came, which did not fit, so an answer to a probe now counts too.
 In seed 404 the packets that were too large passed for a full link, and the rate fell to its floor of 1,200 bit/s, where one trial takes twenty minutes. The rate is now found anew when the size falls.
+In seed 515 the halves of large packets passed, and so vouched for a middling one that went whole and did not. In 568 and 569 a clock that had been ahead made every later loss look old.
 
 ## NAT
 

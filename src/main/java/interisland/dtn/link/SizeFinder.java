@@ -53,15 +53,20 @@ final class SizeFinder {
       provenBytes = packetBytes;
       provenAt = Math.max(provenAt, sentAt);
     }
-    if (packetBytes >= suspectBytes) {
+    if (vouches(packetBytes, suspectBytes)) {
       suspectBytes = 0;
       losses = 0;
     }
   }
 
+  /** Once bundles are split, a larger packet may leave in smaller datagrams. */
+  private boolean vouches(int confirmedBytes, int lostBytes) {
+    return step == 0 ? confirmedBytes >= lostBytes : confirmedBytes == lostBytes;
+  }
+
   void lost(int packetBytes, long sentAt) {
     boolean large = stepBelow(packetBytes) < SIZES.length;
-    boolean proven = packetBytes <= provenBytes && sentAt <= provenAt;
+    boolean proven = vouches(provenBytes, packetBytes) && sentAt <= provenAt;
     if (large && !proven && !awaitsAnswer && sentAt >= triesFrom) {
       suspectBytes = Math.max(suspectBytes, packetBytes);
       losses++;
@@ -71,7 +76,8 @@ final class SizeFinder {
 
   /** The neighbour answers. So small datagrams pass, and the last loss may be no cut. */
   boolean shrinksOnAnswer(long now) {
-    triesFrom = awaitsAnswer ? now : triesFrom;
+    triesFrom = awaitsAnswer ? now : Math.min(triesFrom, now); // the clock may have been ahead
+    provenAt = Math.min(provenAt, now);
     awaitsAnswer = false;
     boolean shrinks = losses > 0 && losses >= LOSSES * (stepBelow(suspectBytes) - step);
     if (shrinks) {

@@ -72,6 +72,15 @@ class RealLinkTest {
   }
 
   @Test
+  void aMiddlingPacketCrossesThoughTheHalvesOfLargeOnesPassAllTheTime() {
+    open(256_000, 300, Noise.NONE.through(new Modem(256_000, 790)));
+    var _ = deliver(1);
+    a.write("b", Channel.REPLY, 1, 670);
+    a.write("b", Channel.DELTA, 500, 20_000);
+    assertThat(space.runUntil(() -> b.read("a", Channel.REPLY) == 1, MINUTE)).isTrue();
+  }
+
+  @Test
   void datagramsAreWholeAgainOnceThePathTakesThem() {
     open(PLANNED, 100, Noise.NONE.through(new Modem(PLANNED, 576)));
     var _ = deliver(10);
