@@ -50,7 +50,7 @@ class PulseTest {
   void oneThatOvertakesAMessageWaitsForItEvenAcrossARestart() {
     space.fade(there, 20 * SECOND);
     a.write("b", Channel.DELTA, 1, 100);
-    space.run(20 * SECOND);
+    space.run(20 * SECOND + 500); // the fade began with the message's first datagram
     a.pulse("b", 1);
     space.run(4 * MINUTE + SECOND);
     assertThat(b.pulses()).isEmpty();
