@@ -79,3 +79,8 @@ We expected several times, from figures for network cards that need no copy. No 
 We first ran the queues' threads at a real-time priority, to stand for interrupts. Then a cold gateway at 200,000 a second never recovered, on sockets or by AF_XDP: each silence brought five retries, arrivals took up to 180% of two cores, and the compilers got nothing.
 Linux hands a busy card to an ordinary thread for just this reason, so ours are ordinary too, with the shortest slice.
 Even so, a gateway that starts cold near its limit can stay overloaded for over 20 s, as its workers outrank the compiler that would make them twice as quick.
+
+## The change to the workers' pace was taken out
+
+e92317da let batches grow behind a card that delivers in bursts. Over veth pairs on a busy machine it saved about 9 points, but a client with a fixed window got 24 to 38% fewer lookups.
+No worst day had shown which matters more, and it changed the default path, so it waits for that run.

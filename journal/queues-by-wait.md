@@ -32,7 +32,7 @@ The cost is up to 3 MB more for a worker, and more rounds when they are slow and
 | a guest with three times as much work as cores | 6.1, 25, 46 | 19, 99, 7.1 |
 
 The generator fell behind in all but the first figure, so the others show nothing either way. In the first row the host withheld 0.7 s and 9 s. So the change rests on the model alone, and a loss is not ruled out.
-It needs three runs of each on an idle machine, and should be taken out if it does not win there.
+So it was taken out again. To try it on an idle machine, start from e208f2a6.
 
 ## Updates past capacity
 

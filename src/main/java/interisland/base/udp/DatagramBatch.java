@@ -48,7 +48,6 @@ public final class DatagramBatch {
   /** The station of a datagram that came through a socket. */
   static final long NO_STATION = 0;
 
-  private static final long MAPPED_LOOPBACK_NETWORK = 0xffff_7f;
   private static final int CACHE_LINE = 64;
   private static final int FIRST_SLOTS = 8;
   private static final int GROWTH = 8;
@@ -138,15 +137,6 @@ public final class DatagramBatch {
         ? 0xffffL << Integer.SIZE
             | Integer.toUnsignedLong(slots.get(NETWORK_INT, name + ReturnAddress.IPV4))
         : slots.get(NETWORK_LONG, name + ReturnAddress.IPV6 + Long.BYTES);
-  }
-
-  /** Whether its last datagram came from a loopback address. */
-  public boolean endsWithLoopback() {
-    if (size == 0 || senderHigh(size - 1) != 0) {
-      return false;
-    }
-    long low = senderLow(size - 1);
-    return low == 1 || low >>> 24 == MAPPED_LOOPBACK_NETWORK;
   }
 
   public ReturnAddress envelope(int slot) {

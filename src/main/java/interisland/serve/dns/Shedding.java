@@ -24,45 +24,19 @@ final class Shedding {
 
   static final long RECOVERY_NANOS = 100_000_000;
 
-  /** About what a worker answers in the 20 ms before a client asks again. */
-  private static final int UNHURRIED_BATCHES = 12;
-
-  private static final int SMOOTHING_QUERIES = 4096;
-
   private final UdpSocket socket;
   private long takenSinceEmpty;
   private long behindAt;
   private volatile boolean queueShort;
   private volatile long waitNanos;
 
-  /** What one query usually takes to answer. It starts as a guess. */
-  private long queryNanos = 5000;
-
-  /** What it would take to answer all that was read, dropped or not, since {@code demandFrom}. */
-  private long demandNanos;
-
-  private long demandFrom;
-
   Shedding(UdpSocket socket) {
     this.socket = socket;
   }
 
-  /**
-   * Hears of each batch that has been answered.
-   *
-   * @param waitedNanos from the socket to its replies
-   * @param workNanos what writing and sending those took
-   */
-  synchronized void answered(int queries, long waitedNanos, long workNanos) {
-    waitNanos = Math.min(waitedNanos, WHOLE_WAIT_NANOS);
-    // A batch in which the worker lost its processor counts for little.
-    long each = Math.min(workNanos / queries, 2 * queryNanos);
-    queryNanos += (each - queryNanos) * queries / SMOOTHING_QUERIES;
-  }
-
-  /** How many of a worker's batches may wait for the fence now. */
-  int mostWaitingBatches() {
-    return queueShort ? UdpWorker.MAX_WAITING_BATCHES : UNHURRIED_BATCHES;
+  /** Hears how long each batch took from the socket to its replies. */
+  void answered(long nanos) {
+    waitNanos = Math.min(nanos, WHOLE_WAIT_NANOS);
   }
 
   /**
@@ -89,28 +63,11 @@ final class Shedding {
     if (old || takenSinceEmpty > STILL_BEHIND_QUERIES) {
       behindAt = now;
     }
-    demandNanos += taken * queryNanos;
-    if (queueShort ? now - behindAt > RECOVERY_NANOS || hadTimeToSpare(now) : old) {
-      demandFrom = now;
-      demandNanos = 0;
+    if (queueShort ? now - behindAt > RECOVERY_NANOS : old) {
       queueShort = !queueShort;
       socket.keepQueueShort(queueShort);
     }
     return old;
-  }
-
-  /**
-   * Whether one worker could easily have answered all that came lately. Queries are then old
-   * because of slow rounds or hiccups of the machine, and dropping them helps nobody.
-   */
-  private boolean hadTimeToSpare(long now) {
-    if (now - demandFrom <= RECOVERY_NANOS) {
-      return false;
-    }
-    boolean spare = demandNanos < RECOVERY_NANOS * 2 / 3;
-    demandFrom = now;
-    demandNanos = 0;
-    return spare;
   }
 
   boolean isQueueShort() {

@@ -37,10 +37,7 @@ final class UdpWorker {
 
   static final int BATCH_SLOTS = 256;
 
-  /**
-   * While this many wait for the fence, an overloaded worker leaves queries in the socket, which
-   * drops the excess. One that keeps up takes more, or slow rounds would bound its rate.
-   */
+  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
   static final int MAX_WAITING_BATCHES = 6;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
@@ -141,7 +138,7 @@ final class UdpWorker {
   }
 
   private boolean hasRoom() {
-    return lobby.size() < shedding.mostWaitingBatches();
+    return lobby.size() < MAX_WAITING_BATCHES;
   }
 
   private long nanosToGather(long now) {
@@ -152,7 +149,7 @@ final class UdpWorker {
   private void receive(long now) {
     long quiet = intake.receive(open);
     crew.took(open.size(), now);
-    pace.took(open.size(), open.isFull(), quiet, open.endsWithLoopback(), now);
+    pace.took(open.size(), open.isFull(), quiet, now);
     if (shedding.drops(open.size(), open.isFull(), quiet, now)) {
       answerer.counters().add(Counters.Event.SHED, open.size());
       open.clear();
@@ -167,8 +164,6 @@ final class UdpWorker {
 
   private void finish(Taken taken, @Nullable View view, boolean behind) {
     DatagramBatch batch = taken.batch();
-    int size = batch.size();
-    long began = System.nanoTime();
     try {
       int lookups = sort(batch);
       answer(batch, view, behind && answerer.fence.mayPass() ? handOver(batch, lookups) : lookups);
@@ -177,9 +172,9 @@ final class UdpWorker {
     }
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
+    shedding.answered(waited);
     intake.sendReplies(batch);
     spare.push(batch);
-    shedding.answered(size, waited, System.nanoTime() - began);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
   }

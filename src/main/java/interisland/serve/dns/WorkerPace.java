@@ -19,21 +19,9 @@ final class WorkerPace {
   /** In mean intervals. Independent clients leave so long a lull in one gap of 400. */
   private static final int LULL = 6;
 
-  /** A network card may hold arrivals back for this long, to save interrupts. That is no lull. */
-  private static final long CARD_DELAY_NANOS = 300_000;
-
-  /** A round that is this quick is always waited for. */
-  private static final long LEAST_ROUND_NANOS = 1_000_000;
-
-  private static final double FADING = 0.9;
-
   private long takenAt;
   private long gapNanos;
   private boolean backlog;
-
-  // Fading sums, which give the rate.
-  private double recentNanos = MAX_GAP_NANOS;
-  private double recentQueries = 1;
 
   WorkerPace(long now) {
     takenAt = now;
@@ -45,12 +33,7 @@ final class WorkerPace {
    * @param roundNanos how long the round under way is worth waiting for
    */
   long nanosToGather(long now, long roundNanos) {
-    // A slow round is not waited for once a batch is large enough.
-    long untilEnough =
-        takenAt
-            - now
-            + Math.max(LEAST_ROUND_NANOS, (long) (ENOUGH_QUERIES * recentNanos / recentQueries));
-    return backlog ? 0 : Math.max(takenAt - now + gapNanos, Math.min(roundNanos, untilEnough));
+    return backlog ? 0 : Math.max(takenAt - now + gapNanos, roundNanos);
   }
 
   /**
@@ -58,9 +41,8 @@ final class WorkerPace {
    *
    * @param full whether more may be waiting there
    * @param quietNanos how long ago the last of the queries arrived
-   * @param loopback whether they came through no card
    */
-  void took(int queries, boolean full, long quietNanos, boolean loopback, long now) {
+  void took(int queries, boolean full, long quietNanos, long now) {
     boolean remainder = backlog;
     backlog = full;
     if (queries == 0) {
@@ -68,15 +50,12 @@ final class WorkerPace {
     }
     long span = now - takenAt;
     takenAt = now;
-    recentNanos = recentNanos * FADING + span;
-    recentQueries = recentQueries * FADING + queries;
     if (remainder) {
       return;
     }
-    long lull = Math.min(span / 2, LULL * span / queries + (loopback ? 0 : CARD_DELAY_NANOS));
     if (queries == 1 || queries >= ENOUGH_QUERIES) {
       gapNanos -= gapNanos / 4;
-    } else if (span > 2 * MAX_GAP_NANOS || quietNanos > lull) {
+    } else if (span > 2 * MAX_GAP_NANOS || quietNanos > Math.min(span / 2, LULL * span / queries)) {
       gapNanos /= 2;
     } else {
       gapNanos = Math.min(MAX_GAP_NANOS, gapNanos + gapNanos / 8 + PROBE_NANOS / queries);

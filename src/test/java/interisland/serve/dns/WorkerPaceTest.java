@@ -24,45 +24,29 @@ class WorkerPaceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10000, 270", "50000, 350", "100000, 650"})
-  void soDoThoseBehindACardThatDeliversInBursts(int rate, int mostRounds) {
-    assertThat(roundsInASecondAt(rate, 250_000)).isLessThan(mostRounds);
-  }
-
-  @ParameterizedTest
   @CsvSource({"1, 220000", "2, 700000", "20, 600000", "100, 900000"})
   void aClientThatWaitsForItsRepliesIsHardlyHeldUp(int outstanding, long mostMeanNanos) {
-    assertThat(meanTurnNanos(outstanding, true)).isLessThan(mostMeanNanos);
-    assertThat(meanTurnNanos(outstanding, false)).isLessThan(mostMeanNanos);
-  }
-
-  private long meanTurnNanos(int outstanding, boolean loopback) {
     roundsInASecondAt(10_000);
     long began = now;
     long turnaround = ROUND + (outstanding - 1) * 4000L;
     for (int i = 0; i < 1000; i++) {
       long span = Math.max(turnaround, pace.nanosToGather(now, 0));
       now += span;
-      pace.took(outstanding, false, span - turnaround, loopback, now);
+      pace.took(outstanding, false, span - turnaround, now);
     }
-    return (now - began) / 1000;
+    assertThat((now - began) / 1000).isLessThan(mostMeanNanos);
   }
 
   @Test
   void aBacklogIsTakenAtOnceEvenWhileARoundIsUnderWay() {
     roundsInASecondAt(10_000);
-    pace.took(SLOTS, true, 0, true, now);
+    pace.took(SLOTS, true, 0, now);
     assertThat(pace.nanosToGather(now, ROUND)).isZero();
   }
 
+  /** The mean of ten seconds of Poisson arrivals. */
   private int roundsInASecondAt(int rate) {
-    return roundsInASecondAt(rate, 1);
-  }
-
-  /** The mean of ten seconds of Poisson arrivals, each delivered at the next tick. */
-  private int roundsInASecondAt(int rate, long tickNanos) {
     int rounds = 0;
-    long sent = now;
     long next = now;
     for (long end = now + 10 * SECOND; now < end; rounds++) {
       now = Math.max(next, now + pace.nanosToGather(now, ROUND));
@@ -70,10 +54,9 @@ class WorkerPaceTest {
       long last = now;
       for (; next <= now && queries < SLOTS; queries++) {
         last = next;
-        sent += (long) (random.nextExponential() * SECOND / rate);
-        next = Math.ceilDiv(sent, tickNanos) * tickNanos;
+        next += (long) (random.nextExponential() * SECOND / rate);
       }
-      pace.took(queries, queries == SLOTS, now - last, tickNanos == 1, now);
+      pace.took(queries, queries == SLOTS, now - last, now);
     }
     return rounds / 10;
   }
