@@ -18,6 +18,6 @@ At least 2,048 may always wait. A quiet gateway has no rate to go by, and one re
 ## Result
 
 `overload_makes_every_ticket_late` has one gateway on one core. On a busy guest it measured a capacity of 24,591 a second, and 78% of that was on time at twice the load. The longest wait was 0.2 s.
-That is one run, and just short of the target.
+Three runs of a later build, beside four other labs, gave 87%, 81% and 121% of capacities of 16,668, 21,286 and 16,599. The last shows that the script can measure the capacity too low, so the target is met narrowly at best.
 
 The rest of the core goes to the refusals, each of which must still be received, looked up and answered. So the cheaper a ticket gets, the lower this share is.

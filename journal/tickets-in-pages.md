@@ -3,7 +3,7 @@
 ## The problem
 
 Misses fail first on the worst day. A ticket took about 25 writes to RocksDB in its life, most at random keys. Issuing cost each gateway about 105 µs at the peak,
-and answering 115 µs and 3,300 bytes with a million open. The targets were 25 µs for each, and 400 bytes. **All three were missed**, though each figure fell.
+and answering 115 µs and 3,300 bytes with a million open. The targets were 25 µs for each, and 400 bytes. **All three were missed**, though answering now costs a half to a third.
 
 A profile of two survivors at 4,500 misses a second gave, in µs a miss: the journals' rounds 42, `state` 28, and compactions and flushes 16. Forecasts were 7.8 of the rounds.
 Answering took 76 µs of `state`. A seek for the name's waiters was 28 of that, and two reads of its request 17.
@@ -24,7 +24,36 @@ It passes the tickets' unit tests, and was not simulated. It only defers the wor
 | Requests in the order of their names | Every table would be read in order, but hosts would no longer take turns, and `expected_at` would be wrong. |
 | Pages that are rewritten in place | A shared name's waiters lie in many pages, so each answer would write 3 KiB. |
 
-The two have not been timed against each other.
+### Measured
+
+Three rounds in turn on a 32-core guest, with five labs side by side. The host withheld CPU in the older builds' first round, where two of these did not finish.
+The chosen build also has later work on other subjects. CPU is the whole process's, in µs a ticket.
+
+| one gateway, 500,000 distinct names from ten addresses | flat rows | indexed logs |
+|---|---|---|
+| issuing, µs | 81, 74 | 63, 70, 71 |
+| bytes | 1,105, 1,115 | 755, 702, 741 |
+| answering, µs | 175, 168 | 55, 50, 52 |
+| bytes | 3,369, 3,409 | 989, 1,028, 1,027 |
+
+| three gateways, `--scale 0.1 --seed 77` | before (`282d7700`) | indexed logs |
+|---|---|---|
+| `bench/misses --rate 1000 --misses 4500 --seconds 22`, the leader dead: threads that carry misses, µs | 132, 68, 67 | 55, 53, 57 |
+| MB written a second | 6.9, 7.2, 7.4 | 4.0, 4.0, 3.9 |
+| p99, ms | 434, 46, 44 | 41, 41, 44 |
+| p99 with all three up | 25, 31, 28 | 36, 28, **98** |
+| `bench/answers --tickets 250000 --rate 15000`: tickets given, thousands | 219, 234 | **188**, 234, **195** |
+| issuing, µs | 164, 137 | **185**, 117, **174** |
+| of which `state` | 38, 25 | **63**, 33, **55** |
+| answering, µs | 219, 195 | 110, 96, 117 |
+| bytes | 2,493, 2,335 | 978, 1,024, 1,172 |
+
+Answering costs a half to a third. Issuing gains about a fifth at 4,500 a second, mostly in compaction and checkpoints.
+The generator fell behind in all six runs of `bench/misses`, so their latencies show nothing, though each gave about 265,000 tickets.
+A flood on gateways that have just started showed no gain in issuing, and two runs were worse. The new bound on waiting refuses more there, but we have not explained the cost of `state`.
+A tenth of the tickets of `bench/answers` were read, and all were right.
+
+`answering_tickets_writes_kilobytes_each` met its limits in three runs of three. Ten times the tickets wrote 1.26, 1.05 and 1.16 times as much each, and answering took 1.42, 0.96 and 1.05 times as long as issuing.
 
 ## What each change gained
 
