@@ -1,8 +1,8 @@
 # Earlier figures
 
-These are the manual's figures as they stood up to 276fc31, with the targets of that time. Few have been measured again, and the lookup
+[The last part](#versions-02-to-04) has the figures of versions 0.2 to 0.4. The rest are the manual's figures as they stood up to 276fc31, with the targets of that time. Few have been measured again, and the lookup
 path, tickets, the transport and restarts have since been redesigned. "Now" and "the present code" mean the build of each run.
-[Performance](../docs/performance.md) has the figures of 0.2.0, and the method. All ran on 32-vCPU AMD EPYC guests over loopback, on synthetic
+[Performance](../docs/performance.md) has today's figures, and the method. All ran on 32-vCPU AMD EPYC guests over loopback, on synthetic
 workloads, unless a section says otherwise.
 
 ## Lookups
@@ -603,3 +603,185 @@ The separate machines are virtual, with two cores each, which also carry their n
 
 The drain covered about the first seven of those 30 cuts. Without the start-up cache, one return took 10.9 s and so met the next cut, and 13% of the
 lookups of 10 s were late. The same turns by `bench/come-back --in-turn 300` on one machine gave returns of 1.7 to 3.9 s and a worst p99 of 25 ms.
+
+## Versions 0.2 to 0.4
+
+These left the manual when it was cut to version 0.5. They are from builds of 0.2.0 unless they say otherwise, and have the targets of that time. A few are from early builds of 0.5, and have been measured again since.
+
+### The worst day, before 0.5
+
+A blackout of 14 days ends, 3 million edits drain over a 2 Mbit/s link, lookups run at their peak and the leader is killed. [The method](../docs/performance.md#the-days-steps) is below.
+
+The target is three times the better peer's rate, with a p99 of 50 ms in every 10 s. It is missed: the ratio is **1.75 at most**. These are from `bench/versus --seed 77 --load-only`
+on one idle guest, by Zipf; the one uniform run at our rate failed, on a busy guest with the generator behind. The lead comes from the zone's size and the drain: at a fiftieth of the size, NSD was ahead of an earlier build.
+
+| | lookups a second that passed three runs of three | worst p99, ms | peak MiB | the next rate tried |
+|---|---|---|---|---|
+| Interisland | 280,000 | 36, 46, 26 | 620, 641, 539 | 320,000 failed twice |
+| Knot | 160,000 | 25, 20, 24 | 3,716 | 180,000 failed once, with the generator behind |
+| NSD | 140,000 | 26, 21, 24 | 2,092 | 160,000 failed once, narrowly |
+
+At 20,000 lookups a second, `bench/worst-day --seed 5081` ran for a build of 0.5.0 and for 0.4.0 in turn, on an idle 32-core guest.
+All three runs of 0.5.0 passed, with every answer and all 20,136 tickets right. One run of 0.4.0 passed, and a time limit cut the other two off in their last step.
+
+| | target | 0.5.0 | 0.4.0, once |
+|---|---|---|---|
+| a survivor's CPU | 30% | **72, 69, 67** | **66** |
+| the survivors' p99, ms | 10 | 9.0, 9.2, 8.4 | 8.4 |
+| their misses' p99, ms | 50 | 38, 33, **56** | 38 |
+| peak memory, MiB | 450 | **500, 504, 507** | **502** |
+| current, in seconds after the light time | 75 | 68, 68, 68 | 68 |
+| Earth's link, MB | | 17.2 in each | 17.2 |
+
+[The journal](cost-of-the-rules.md) has all six runs. On a busy guest, one `--uniform` run of 0.2.0 was current in **80 s**, and one run of an earlier build with 5% loss in 71.5 s.
+[Those runs](worst-day-rate.md) also show where the CPU goes.
+
+#### Costs beside their limits, before 0.5
+
+`bench/worst-day` prints these for a survivor. Each list is from `--load-only` runs of 0.3.0 and 0.2.0 in turn, on a guest that ran nothing else.
+The runs at 20,000 a second shared that guest with a second lab. Every answer was right.
+
+| | limit | target | 0.3.0 | 0.2.0 |
+|---|---|---|---|---|
+| at 280,000 a second, `--seed 127 --threads 8`: late in the worst 10 s, % | | 1 | 0.06, 0.06, 0.25 | **1.03**, **2.19**, 0.04 |
+| Java's time for a lookup, µs | 0.16 | 0.5 | **1.21, 1.19, 1.32** | 1.75, 1.69, 1.49 |
+| a miss, µs | 5 | 25 | **90, 85, 98** | 90, 90, 105 |
+| at 20,000 a second, `--seed 113`: CPU, % | 13 | half of 0.2.0's | **48, 50, 49** | 46, 46, 50 |
+| an edit, µs | 0.28 | 1.2 | **2.7, 3.3, 3.0** | 3.3, 2.9, 3.1 |
+| disk written for an edit, bytes | 56 to 125 | 200 | **616, 593, 619** | 618, 610, 607 |
+| peak memory, MiB | 150 | 450 | **498, 494, 496** | 489, 496, 498 |
+
+At a fifth of the size, c1116320 and an early 0.5 ran in turn, beside four other labs (`--scale 0.2 --seed 77 --load-only`, 20,000 a second).
+The generator fell behind in the older build's first run, so it shows nothing. Every answer was right.
+
+| | an early 0.5 | c1116320 |
+|---|---|---|
+| CPU, % | 61, 60, 62 | (89), 65, 61 |
+| an edit, µs | 2.9, 3.0, 2.9 | (4.6), 3.6, 3.4 |
+| disk written for an edit, bytes | 296, 302, 221 | (284), 347, 335 |
+| peak memory, MiB | 305, 305, 313 | (311), 316, 312 |
+
+### Lookups and updates, before 0.5
+
+| | command | target | measured |
+|---|---|---|---|
+| a lone query | `dnsperf`, one at a time | 1 ms | 0.33, 0.34 ms |
+| the worst second's p99 at 20,000 a second: a cold island, then its leader dead, then returning | `bench/fresh-island` | 50 ms | 17, then 26, then 25 ms, in one run |
+| HTTP lookups a second at one gateway, on otherwise idle cores | `wrk`, one connection | | 6,563, 6,169, 6,147 |
+| | 64 connections, after 4 s | | 16,174, 16,988, 10,309 |
+| durable RFC 2136 updates a second | `dnsperf`, 1,000 outstanding | 30,000 | **6,700** in the first 4 s, rising to 30,300, in one run |
+| bulk updates over 40,000 zones, against one zone | 100,000 transactions | twice as long | **3.8 times**, in one run |
+| an idle gateway's memory, 3 minutes after its start | a lab of `examples/small.toml` | 200 MiB | 149 to 154 MiB, in one run |
+| its CPU then | | 3% | 2.3%, and **3.3%** as the leader |
+
+### Misses, before 0.5
+
+The target is a ticket within 50 ms at p99. A ticket waits for a sync, so its slowest times follow the disk's.
+
+| load | command | p99, ms | with the leader dead |
+|---|---|---|---|
+| 200 a second from 7,500 addresses, beside 20,000 lookups, on an idle machine | `bench/misses --scale 0.25 --seconds 12 --misses 200` | 18, 18, 18 | 37, 37, 37 |
+| 6,000 a second | `--misses 6000` | 23, 20, 22 | 39, 38, 39 |
+| the same on a later build, with a busy disk | | **84**, and **483** in the untimed first 15 s | 40 |
+| 20,100 a second from one address | `bench/interfaces --tests tickets inbox` | 45 | |
+
+At 100 misses a second beside other work, each of three builds missed the target somewhere. A bare sync took up to 181 ms in the second run and 103 ms in the third.
+No command in `bench/` repeats these.
+
+| beside | p99, ms |
+|---|---|
+| one gateway: nothing | 9, 13, **62** |
+| 400,000 updates in one call | 36, **173**, 34 |
+| `zone add` of 2 million names | 36, 42, 17 |
+| three gateways: nothing | **90**, 17, 14 |
+| small updates | 19, 46, 17 |
+| those, and a follower that stalls for 0.45 s of each second | **164**, 15, 20 |
+| those, and a dead follower | 26, 17, 15 |
+
+Behind one host's 1.8 million misses at a relay, 128 other hosts waited at most 20.9 s on a round trip of 20 s, against a target of 27 s
+(`bench/turns --names 2000000 --delay 10 --nodes 1 --far-rate 2e7 --near-rate 2e6`, one run). `expected_at` should be within 10% for 95 of 100 tickets.
+In one run each, it was for all 137 at 500 kbit/s, but for **113 of 145** at 64 kbit/s with loss. In the largest run, before a correction of 12%, the flood's own tickets came **29%** late.
+
+#### Floods, before 0.5
+
+`bench/floods --scale 0.25 --seconds 5 --flood-rate 400000` times 20,000 ordinary lookups a second, 1% of them misses, beside each disturbance.
+It ran twice on eight cores, and every ordinary lookup was answered. A flood of new names from thousands of addresses cannot be told from demand, and was not measured.
+
+| beside | held names' p99, ms | misses' p99, ms |
+|---|---|---|
+| nothing | 5.0, 5.8 | 49, 20 |
+| 900 TCP clients that send a byte at a time | 6.0, 6.8 | 19, 20 |
+| 900 that ask and never read | 6.9, 6.4 | 20, 24 |
+| absent names in a held zone | 4.9, 5.5 | 26, 19 |
+| one miss from every host | 9.5, 6.5 | **70**, 31 |
+| new misses from one host | 6.4, 6.1 | 24, 22 |
+| the same at 75,000 a second; only the second run's build limited one address | 14, 13 | **246, 58** |
+
+### A gateway that comes back, before 0.5
+
+These are seconds from the process's start to its first answer, with 2 million names and 20,000 lookups a second, in one run each. `bench/come-back` ran on eight
+cores, and its kills keep the page cache. `bench/hosts-day` loaded separate two-core virtual machines, whose power cuts drop unsynced writes.
+
+| | target | measured |
+|---|---|---|
+| one machine: idle | 1.5 | 0.9; 0.3.0 copies its zones, which adds about 0.2 |
+| 15 s away in a flood of 6,000 misses a second | 3 | 3.0 |
+| 5 s away in the drain; 15 s away. Version 0.5.0, until it answers from its own table, in three runs on an idle guest | 3 | 3.0, **4.2, 5.1**; **4.1 to 5.8** |
+| 15 s away, in three runs on a guest that was short of CPU: through a peer; from its own table | 1.5; 3 | **1.6 to 2.6**; **7.6 to 9.2** |
+| 15 s away, with 18 million more names that do not change, and few tickets | 5 | 4.5 |
+| an empty disk, in the drain | 1.5 times a local copy's 0.15 | **3.3** |
+| separate machines: 15 s away in the drain | 5 | **7.3** |
+| the whole island, in the drain | 5 | 3.0 to 3.6 |
+| the three lose power in turn, one every 10 s for five minutes | | 1.7 to 9.0; median 3.4 |
+
+In those turns the worst 10 s had a p99 of 43 ms against 50, but the generator fell behind, so the target is **not shown**. Without the start-up cache one return took 10.9 s, and
+**13%** of 10 s of lookups were late. After its flood, `bench/come-back` peaks at **498 to 606 MiB** a gateway, against 450.
+
+### Faults, before 0.5
+
+The first column is one run of `checks/history run --timed --faults 24 --seed 11 --rate 5000`, with the whole lab on eight cores. The second is
+[the independent check](independent-check.md): 99 faults on separate two-core machines, with zones of 200,000 names and a hot wildcard. A bare UDP echo
+had a p99 of 8 ms there, and the host withheld 3 to 11%. Neither run had a wrong answer, an older serial, or a lost update or ticket.
+
+| at worst | [target](../docs/design/testing.md#time-targets) | one machine | separate machines |
+|---|---|---|---|
+| with one gateway struck, updates or tickets stop for | 1 s | 491 ms | **5.4 s**; over in 18 faults of 68 |
+| lookups stop for | 50 ms | **54 ms**; over in 1 of 17 | **73 ms**; over in 5 of 68 |
+| late lookups in 10 s, as the gateways lose power in turn | 1% | | **33%** |
+| a gateway returns in; the whole island in | 5 s | | **15.5 s**; **8.9 s** |
+
+### Links, before 0.5
+
+`bench/cuts` runs the production transport in simulated time, so it depends on no machine and leaves out encoding and applying. Earth sends 13 MB
+through an orbiter 22 minutes away. Both hops carry 2 Mbit/s and lose 5% in bursts of 50. The target is to be current, after the light time, within 1.5 times
+the earliest that the link's real up-times allowed, in 95 runs of 100.
+
+| unplanned trouble | earliest | median | runs within the target | spare repair |
+|---|---|---|---|---|
+| a cut of 6 s | 66 s | 79 s | 10 of 10 | 205 MB |
+| a minute | 120 s | 158 s | 10 of 10 | 331 MB |
+| an hour | 3,660 s | 5,105 s | 10 of 10 | 282 MB |
+| ten lengths, from 1 s to an hour | | | 100 of 100 | |
+| 30 s, and then Earth's leader dies | 90 s | 120 s | **8 of 9** | 287 MB |
+| contacts of 15 s, half of them cut for 5 s | 5,775 s | 7,211 s | 21 of 21 | 5 MB |
+| contacts of 15 s, half of them missed | 8,655 s | 14,400 s | **22 of 36** | 8 MB |
+
+Without spare repair, as with `spare_share = 0`, an agent or a neighbour at 0.1, a cut of 6 s to half an hour costs a round trip.
+
+### Federations, before 0.5
+
+`bench/federation/simulate islands=1000 hours=1` runs the production code in virtual time, with one gateway an island and 1% loss. It takes 35 minutes and 15 GB.
+The target is 1.2 times the plan's earliest arrival. In one run, all 5,994 arrivals from Earth were within 1.005 times. Of 33,933 from other islands **271** were over, by 11 s at most;
+the simulation runs at speed 10, which makes nodes' own delays ten times as long.
+
+With 300 islands, all 1,794 from Earth were within 1.004 times, and **93** of 3,279 from others were over, by 14 s at most.
+
+By estimate, these break first at 10,000 islands behind 323 hubs.
+
+| what | why | remedy |
+|---|---|---|
+| Earth's memory and timers | Hubs that follow everything make 3.2 million subscriptions, so an idle one may wait 40 minutes for its turn. | hubs follow only what they need |
+| Earth's log and links | They carry over 2,000 messages a second, and 646 neighbours take up to 8 GB for coding. | a tier between Earth and the hubs |
+| a hub's start, and each new plan | It searches the plan once for each origin, on the state loop. | one search from the hub |
+| a popular partial replica | Its origin writes a heartbeat a minute to each holder. | subscribe to it whole |
+| every node | It holds all keys and contacts, and a plan in which most links change crosses every link whole. | plans by region |
