@@ -163,6 +163,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [simulation](simulation.md) | the faults that seeds found |
 | [checking-the-core-and-its-tests](checking-the-core-and-its-tests.md) | records under faults, a second look at floors, addresses and ages, and fades that tested nothing |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
+| [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | rare failures of tests, and their causes |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |

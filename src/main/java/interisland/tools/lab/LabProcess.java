@@ -1,5 +1,6 @@
 package interisland.tools.lab;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.node.site.PrivateFiles;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * One process of a lab, with its folder. It runs in a session of its own, so it outlives the
@@ -23,6 +23,11 @@ record LabProcess(Spec spec, Path folder) {
   static final String EMULATOR = "emulator";
 
   private static final int SHOWN_LOG_LINES = 25;
+
+  // Fields of /proc/PID/stat, counted from the one after the program's name.
+  private static final int STATE = 0;
+  private static final int SESSION = 3;
+  private static final int THREADS = 17;
 
   /**
    * What {@code lab.json} records of it.
@@ -85,11 +90,15 @@ record LabProcess(Spec spec, Path folder) {
     }
   }
 
-  /** A killed process loses its command line first, then its threads, and its sockets last. */
+  /**
+   * A killed process loses its command line first. Its last thread then frees the memory, and only
+   * after that the sockets and file locks. Those are free once a lone zombie is all that is left.
+   */
   private static boolean isDying(long pid) throws IOException {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
-      return threads.count() > 1;
-    }
+    String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    boolean leadsItsSession = Long.parseLong(fields[SESSION]) == pid;
+    return leadsItsSession && (!fields[STATE].equals("Z") || Integer.parseInt(fields[THREADS]) > 1);
   }
 
   /** A message that ends with the last lines of the log. */

@@ -1,0 +1,13 @@
+# Tests that fail now and then
+
+A run of `.ci/run` passes whole or not at all, so a test that fails once in a hundred runs matters when there are hundreds of them. Each is listed with its cause.
+
+## A killed gateway still held its lock
+
+`SkipIT` kills a gateway and opens its folder. Once, it was told that the folder was in use.
+
+The lab took a process for dead when it had no command line and one thread. But a killed process loses its command line first, and its last thread frees the memory before it closes the files.
+If that last thread is also the first one, it is alone and not yet a zombie. The lab now waits for a lone zombie, or for no process at all.
+
+A small program with seven threads and a lock was killed 750 times under each rule, on a busy machine. The lock was still held 10 times under the old rule, and never under the new.
+Every test that kills a gateway and then starts it, or opens its folder, ran the same risk.
