@@ -32,6 +32,25 @@ serve other data than its peers for good. So verdicts go through the log, which 
 What remains: a node that applied the entry and was cut off for those 2 s, while a majority failed, is overruled. A ticket that it issued from that entry is lost.
 The heap running out still ends the process, so that case is the operator's too.
 
+## Shown or skipped, never both
+
+A restart can make a minority show a view that it alone has built. A second reading said that on an island of five, three others could then skip an entry in it. No seed had done so,
+but `FailedCommandTest.anUpdateThatAMinorityHasShownIsNeverSkipped` does on 7845424e: the name is answered, and later it is gone.
+
+| option | verdict |
+|---|---|
+| Show only what a majority has built | Tried, by giving no floor in that case. `FenceTest` failed at once: one view and one floor must be enough to answer. |
+| Skip only if every member fails | Not built. With one gateway down, any such bug would stop updates until an operator came. |
+| The restarted gateway refuses to skip | What we had. It binds one node of the majority that shows the view, and five have room for a majority without it. |
+| **No node both votes and helps to show** | Chosen. It binds every node of that majority, whatever made the view show. |
+
+The rule has two halves, and the first thought was that one would do. A floor at the entry bars the vote. But a node may vote first, so its vote must bar the later replies too, through a restart, and so it is synced before it is sent.
+After a skip, the node that was overruled may still offer its view from before the ruling. So the voter goes on refusing all views below the ruling.
+
+A node that may not vote still has to learn the ruling, so it asks with a verdict that counts for nothing. Without that, a lone failure on a node whose floor had risen would have waited for good.
+
+It costs a probe two comparisons. Just after a skip, a gateway that lags gets no replies until it has learned the new floor, which takes up to 0.2 s.
+
 ## The version gate
 
 Greetings end with the highest format that the sender reads. Earlier versions ignore trailing bytes, so no new message was needed. The leader raises the format by a

@@ -24,7 +24,7 @@ The gateway takes the floor only once the peer's read is in its own log, so the 
 
 One thing rests on a majority having *built* a view: an entry that fails on a majority is skipped. The fallback makes one gateway show a view that it alone may have built.
 So the gateway that takes such a floor refuses to skip any entry up to it. On an island of three that closes the gap. On an island of five, three others could still skip it, if the entry fails on them alone and the first says nothing for 2 s.
-A gateway that joined with its own newest view could already do that.
+A gateway that joined with its own newest view could already do that. [One rule](failed-entries.md#shown-or-skipped-never-both) has since replaced that refusal, and closed both.
 
 ## The proof
 

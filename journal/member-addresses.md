@@ -21,6 +21,23 @@ Only the last was built. An empty folder at a new address is still a new member,
 Containers come back with each other's addresses. A greeting says what its sender remembers of the receiver, and a gateway that got another's greeting would take its own folder for an old one, for good.
 So every message now names its receiver. `NewAddressesTest` passes three addresses round.
 
+## Two machines under one name
+
+A disk moves to a new machine, and the old machine comes up again, empty, with its old config. If it is refilled, each of the two can be half of a majority.
+The three newest cases of `NewAddressesTest` fail on 7845424e.
+
+| option | verdict |
+|---|---|
+| Peers remember the move in memory | What we had. Their restart forgets it. |
+| Refuse a folder that is older than the refill, and no more | Tried. After that restart the empty machine won, and the sound gateway was shut out. |
+| Peers remember the move on disk | We took this for the whole fix. But a leader that never heard of the move still refills the old machine, while its follower believes the new one. |
+| A move counts only once every peer has noted it | Not built. A renumbered island with one dead gateway would never start. |
+| A refilled folder counts only once a majority has heard from it | Not built. A peer that dies during the copy would stop the island. |
+| **A refill needs a majority's consent beforehand** | Chosen, with the second and third. A peer notes its consent on disk, and then follows no earlier folder to another address. |
+
+The refill already needed that majority to commit an entry, so consent adds one round trip and no new way to wait, unless the empty gateway can reach the leader alone.
+A gateway that is renumbered while its peers still take it for empty needs `member replace`.
+
 ## What it costs
 
 - About 40 bytes in each peer message.

@@ -134,6 +134,42 @@ class FailedCommandTest {
     assertThat(first.state()).isEqualTo(throughTheLog ? Future.State.FAILED : Future.State.SUCCESS);
   }
 
+  /** Two of five apply an update, and a restart makes them show it. Then they are cut off. */
+  @Test
+  void anUpdateThatAMinorityHasShownIsNeverSkipped() {
+    start(5);
+    Site site = world.site("earth");
+    Machine leader = site.leader().orElseThrow();
+    List<Machine> others = site.machines().stream().filter(node -> !node.equals(leader)).toList();
+    Machine restarted = others.getLast();
+    List<Machine> failing = others.subList(0, 3);
+    for (Machine node : failing) {
+      node.gateway().island().ledger().listen(new Trap(1));
+      node.stallState();
+    }
+    var _ = add(leader, "poison");
+    world.run(100);
+    restarted.kill();
+    restarted.start();
+    world.run(3000);
+    assertThat(shown(restarted).exists(POISON)).isTrue();
+
+    for (Machine node : failing) {
+      for (Machine away : List.of(leader, restarted)) {
+        site.lan.cut(away.address, node.address);
+        site.lan.cut(node.address, away.address);
+      }
+      node.resume();
+    }
+    world.run(8000);
+    site.lan.heal();
+    world.run(8000);
+    for (Machine node : site.machines()) {
+      assertThat(shown(node).exists(POISON)).isTrue();
+      assertThat(node.alarms().active()).isEmpty();
+    }
+  }
+
   @Test
   void aCommandThatMetAFullDiskIsNotHeldAfterwards() {
     start(1);
@@ -189,9 +225,19 @@ class FailedCommandTest {
   }
 
   private static final class Trap implements Ledger.Listener {
+    private int left;
+
+    Trap() {
+      this(Integer.MAX_VALUE);
+    }
+
+    Trap(int times) {
+      left = times;
+    }
+
     @Override
     public void committed(Name apex, Head before, Ledger.Owners owners) {
-      if (owners.upTo(10).contains(POISON)) {
+      if (owners.upTo(10).contains(POISON) && left-- > 0) {
         throw new IllegalStateException("a bug");
       }
     }

@@ -72,8 +72,7 @@ class NewAddressesTest {
         .extracting(Alarm::kind)
         .contains("peer-address");
 
-    List<Member> edited = machines.stream().map(Machine::configured).toList();
-    machines.forEach(machine -> machine.gateway().cluster().addresses().configure(edited));
+    editConfigs();
     assertWell();
   }
 
@@ -146,6 +145,66 @@ class NewAddressesTest {
     former.kill();
     world.run(3000);
     assertWell();
+  }
+
+  @Test
+  void peersRememberAMoveThroughTheirRestart() {
+    start(3);
+    Machine moved = machines.getLast();
+    machines.forEach(Machine::kill);
+    moved.address = "elsewhere:1";
+    machines.forEach(Machine::start);
+    assertWell();
+    machines.forEach(Machine::kill);
+    machines.subList(0, 2).forEach(Machine::start);
+    Machine former = new Machine(moved.site, 2);
+    former.start();
+
+    assertThat(world.runUntil(former::serves, 10_000)).isFalse();
+    former.kill();
+    moved.start();
+    world.run(3000);
+    assertWell();
+  }
+
+  @Test
+  void aLeaderThatMissedAMoveCannotRefillTheFormerMachineAlone() {
+    start(3);
+    Machine moved = machines.getLast();
+    moved.kill();
+    world.run(3000);
+    Machine leader = moved.site.leader().orElseThrow();
+    moved.address = "elsewhere:1";
+    moved.site.lan.cut(moved.address, leader.address);
+    moved.site.lan.cut(leader.address, moved.address);
+    moved.start();
+    editConfigs();
+    world.run(3000);
+    Machine former = new Machine(moved.site, 2);
+    former.start();
+
+    assertThat(world.runUntil(former::serves, 10_000)).isFalse();
+  }
+
+  @Test
+  void aFolderThatWasRefilledInItsAbsenceIsNotFollowedToANewAddress() {
+    start(3);
+    Machine moved = machines.getLast();
+    moved.kill();
+    Machine former = new Machine(moved.site, 2);
+    former.start();
+    assertThat(world.runUntil(former::serves, 10_000)).isTrue();
+    moved.address = "elsewhere:1";
+    moved.start();
+    editConfigs();
+
+    assertThat(world.runUntil(() -> moved.serves() || !former.serves(), 10_000)).isFalse();
+    assertThat(machines.getFirst().alarms().active().toString()).contains("refilled in its place");
+  }
+
+  private void editConfigs() {
+    List<Member> edited = machines.stream().map(Machine::configured).toList();
+    machines.forEach(machine -> machine.gateway().cluster().addresses().configure(edited));
   }
 
   /** The disk went with the last gateway. Its former machine got a new one, and kept its config. */

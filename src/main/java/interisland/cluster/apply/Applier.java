@@ -257,6 +257,7 @@ public final class Applier {
       stretches.redoOwn(mark -> holds(source, mark));
       applied = state.mark().position();
     }
+    failures.reached(applied);
     if (!returned) {
       returning =
           new Return(

@@ -28,7 +28,7 @@ public final class FailedEntries {
   /** Until then it takes every voter's verdict, so that a slow node's success is not overruled. */
   private static final long UNANIMOUS_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long REPEAT_MS = 500;
   private static final long ALARM_MS = Duration.ofDays(1).toMillis();
   private static final Logger LOG = LoggerFactory.getLogger(FailedEntries.class);
 
@@ -52,30 +52,35 @@ public final class FailedEntries {
 
   private final Member self;
   private final Environment environment;
+  private final ReplicatedState state;
+  private final SkipVotes votes;
   private final Consumer<Verdict> toLog;
   private final Runnable overruled;
   private final Map<Long, Case> cases = new HashMap<>();
   private long perhapsApplied;
-  private volatile long perhapsShown;
+  private boolean insisting;
   private long lastSkipped;
+  private long ordered;
 
   /** {@code overruled} is told if the island skipped an entry that this node had applied. */
   public FailedEntries(
-      Member self, Environment environment, Consumer<Verdict> toLog, Runnable overruled) {
+      Member self,
+      Environment environment,
+      ReplicatedState state,
+      SkipVotes votes,
+      Consumer<Verdict> toLog,
+      Runnable overruled) {
     this.self = self;
     this.environment = environment;
+    this.state = state;
+    this.votes = votes;
     this.toLog = toLog;
     this.overruled = overruled;
   }
 
-  /** This node has let a peer show the entries through a position. Any thread may call, once. */
-  public void keepThrough(long position) {
-    perhapsShown = position;
-  }
-
   void follow(LogStore log) {
     perhapsApplied = Math.max(perhapsApplied, log.lastAtOpening());
-    long ordered = log.orderedSkip();
+    ordered = log.orderedSkip();
     if (ordered != 0) {
       cases.putIfAbsent(ordered, new Case(ordered, "an operator's order", true, nanos()));
     }
@@ -90,7 +95,7 @@ public final class FailedEntries {
           cause);
     }
     LOG.error("log entry {} failed", position, cause);
-    boolean mayGiveUp = position > Math.max(perhapsApplied, perhapsShown);
+    boolean mayGiveUp = position > perhapsApplied;
     cases.put(position, new Case(position, cause.toString(), mayGiveUp, nanos()));
   }
 
@@ -134,13 +139,41 @@ public final class FailedEntries {
         toLog.accept(new Verdict(self, disputed, 0));
       }
     }
+    reached(position);
+  }
+
+  /** Looks for the ruling on this node's vote in a state, however the node came by that. */
+  void reached(long position) {
+    long voted = votes.showable().limit();
+    if (position < voted) {
+      return;
+    }
+    Ruling ruling = state.tally(voted).ruling();
+    if (ruling != Ruling.WAIT) {
+      votes.ruled(ruling, position);
+    } else if (!insisting) {
+      insisting = true;
+      environment.state().schedule(REPEAT_MS, () -> insist(voted));
+    }
+  }
+
+  /** A vote may have been lost in a restart, after which the entry did not fail again. */
+  private void insist(long voted) {
+    insisting = votes.showable().limit() == voted;
+    if (insisting) {
+      toLog.accept(new Verdict(self, voted, 0));
+      environment.state().schedule(REPEAT_MS, () -> insist(voted));
+    }
   }
 
   private void giveVerdict(long position, Case open, int voters) {
     int needed = nanos() - open.sinceNanos < UNANIMOUS_NANOS ? voters : voters / 2 + 1;
     if (needed != open.saidNeeded && nanos() - open.nextVerdictNanos >= 0) {
-      open.nextVerdictNanos = nanos() + REPEAT_NANOS;
-      toLog.accept(new Verdict(self, position, needed));
+      open.nextVerdictNanos = nanos() + Duration.ofMillis(REPEAT_MS).toNanos();
+      Verdict vote = new Verdict(self, position, needed);
+      if (!votes.cast(vote)) {
+        toLog.accept(position == ordered ? vote : new Verdict(self, position, Verdict.ASKS));
+      }
     }
   }
 

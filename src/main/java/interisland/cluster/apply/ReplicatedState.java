@@ -232,14 +232,19 @@ public final class ReplicatedState {
 
   private Outcome count(Operation.Verdict verdict) {
     stretchDisputed = true;
-    byte[] stored = store.get(tallyKey(verdict.position()));
-    Tally before = stored == null ? Tally.NONE : Tally.decode(stored);
+    Tally before = tally(verdict.position());
     if (before.ruling() != Tally.Ruling.WAIT) {
       return new Nothing();
     }
     Tally after = before.after(verdict);
     store.put(tallyKey(verdict.position()), after.encode());
     return new Disputed(verdict.position(), after.ruling());
+  }
+
+  /** What the verdicts that have been applied say of an entry. */
+  Tally tally(long position) {
+    byte[] stored = store.get(tallyKey(position));
+    return stored == null ? Tally.NONE : Tally.decode(stored);
   }
 
   private static byte[] tallyKey(long position) {

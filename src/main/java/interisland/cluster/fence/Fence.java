@@ -4,6 +4,7 @@ import interisland.base.codec.Sha256;
 import interisland.base.time.Loop;
 import interisland.cluster.log.Floor;
 import interisland.cluster.log.Member;
+import interisland.cluster.log.Showable;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
 import java.nio.charset.StandardCharsets;
@@ -104,6 +105,14 @@ public final class Fence implements Views {
     register.withhold(through);
   }
 
+  /**
+   * From now on, shows only these views, and counts only in rounds that offer one of them. Returns
+   * false, and changes nothing, if the floor has already reached a new limit.
+   */
+  public boolean confine(Showable showable) {
+    return register.confine(showable);
+  }
+
   /** Sets or changes the secret that the island's nodes alone know. Call it before any floor. */
   public synchronized void useSecret(byte[] next) {
     secret = next;
@@ -170,7 +179,11 @@ public final class Fence implements Views {
         if (!register.counts()) {
           return null;
         }
+        // The floor rises first, so a limit that is set meanwhile is either refused or seen here.
         long floor = register.raise(message.position());
+        if (message.position() != 0 && !register.showable().contains(message.position())) {
+          return null;
+        }
         return receivingWire.write(
             FenceMessage.Kind.FLOOR,
             message.channel(),

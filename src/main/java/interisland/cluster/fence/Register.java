@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.cluster.log.Floor;
 import interisland.cluster.log.Member;
+import interisland.cluster.log.Showable;
 import interisland.cluster.state.View;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -67,6 +68,9 @@ final class Register {
   private boolean compared;
   private @Nullable FirstFloor first;
 
+  /** The newest view, while it is past the limit of {@link #showable}. */
+  private @Nullable View held;
+
   private volatile @Nullable View latest;
   private volatile @Nullable Offer offer;
   private volatile List<FencePeer> peers = List.of();
@@ -75,6 +79,7 @@ final class Register {
   private volatile boolean counts;
   private volatile long floor;
   private volatile long withheldThrough = -1;
+  private volatile Showable showable = Showable.ALL;
   private volatile long awaited;
   private volatile long sealed;
   private volatile long behindSince = NOT_BEHIND;
@@ -99,6 +104,14 @@ final class Register {
     if (view.position() <= before.position()) {
       return;
     }
+    if (view.position() >= showable.limit()) {
+      held = view;
+      return;
+    }
+    if (floor < showable.least() && view.position() >= showable.least()) {
+      // The peers learn from this floor that their earlier views are of no more use.
+      floor = view.position();
+    }
     latest = view;
     views.put(view.position(), view);
     overdue.add(view.position(), clock.getAsLong());
@@ -113,6 +126,24 @@ final class Register {
     }
     reconsider();
     moved.run();
+  }
+
+  /** See {@link Fence#confine}. */
+  synchronized boolean confine(Showable next) {
+    if (next.limit() < showable.limit() && floor >= next.limit()) {
+      return false;
+    }
+    showable = next;
+    View waiting = held;
+    held = null;
+    if (waiting != null) {
+      add(waiting);
+    }
+    return true;
+  }
+
+  Showable showable() {
+    return showable;
   }
 
   void useKey(byte[] islandKey) {
@@ -131,7 +162,7 @@ final class Register {
             && unsealed.isEmpty()
             && peers.stream().filter(peer -> !peer.responsive()).count() <= 1;
     long least = (lowerWillDo ? requireNonNull(current).view() : newest).position();
-    return isWithheld(newest)
+    return isWithheld(newest) || showable.awaitsRuling()
         ? Optional.empty()
         : Optional.of(new Floor(epoch, newest.position(), least, newest.voters()));
   }
@@ -405,7 +436,7 @@ final class Register {
   }
 
   boolean isWithheld(View view) {
-    return view.position() <= withheldThrough;
+    return view.position() <= withheldThrough || view.position() >= showable.limit();
   }
 
   /** Whether a round could end, even if its view is withheld. */

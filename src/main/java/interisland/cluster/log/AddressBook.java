@@ -46,22 +46,20 @@ public final class AddressBook {
   }
 
   /**
-   * Notes where a peer says that it is, and returns whether it may speak from there. Once it has
-   * spoken from where the config puts it, whatever runs at its first address is another machine.
+   * Whether the config lets a peer speak from an address. Once it has spoken from where the config
+   * puts it, whatever runs at its first address is another machine.
    */
-  public boolean heard(Member peer, String address) {
-    if (address.equals(peer.address()) && !hasMoved(peer)) {
-      moved.remove(peer);
-    } else if (configured.contains(new Member(peer.name(), address))) {
-      moved.put(peer, address);
-    } else {
-      return false;
-    }
-    return true;
+  public boolean allows(Member peer, String address) {
+    return configured.contains(new Member(peer.name(), address))
+        || (address.equals(peer.address()) && !hasMoved(peer));
+  }
+
+  public void move(Member peer, String address) {
+    moved.put(peer, address);
   }
 
   private boolean hasMoved(Member peer) {
-    String known = moved.get(peer);
-    return known != null && configured.contains(new Member(peer.name(), known));
+    String known = of(peer);
+    return !known.equals(peer.address()) && configured.contains(new Member(peer.name(), known));
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore implements AutoCloseable {
   private static final int ENTRY = 'e';
   private static final int PEER = 'p';
+  private static final int WHEREABOUTS = 'q';
   private static final byte[] APPLIED = {'a'};
   private static final byte[] BASE = {'b'};
+  private static final byte[] SHOWABLE = {'g'};
   private static final byte[] HORIZON = {'h'};
   private static final byte[] SELF = {'i'};
   private static final byte[] SKIP = {'k'};
@@ -116,6 +119,19 @@ public final class LogStore implements AutoCloseable {
 
   public void orderSkip(long position) {
     promise(SKIP, new ByteWriter().u64(position));
+  }
+
+  public Showable showable() {
+    byte[] value = store.get(SHOWABLE);
+    if (value == null) {
+      return Showable.ALL;
+    }
+    ByteReader in = new ByteReader(value);
+    return new Showable(in.u64(), in.u64());
+  }
+
+  public void setShowable(Showable showable) {
+    promise(SHOWABLE, new ByteWriter().u64(showable.least()).u64(showable.limit()));
   }
 
   public Store store() {
@@ -236,24 +252,39 @@ public final class LogStore implements AutoCloseable {
   }
 
   public Incarnation incarnationOf(Member peer) {
-    byte[] value = store.get(peerKey(peer));
+    byte[] value = store.get(memberKey(PEER, peer));
     return value == null ? Incarnation.NONE : Incarnation.read(new ByteReader(value));
   }
 
   public void remember(Member peer, Incarnation incarnation) {
-    promise(peerKey(peer), incarnation.write(new ByteWriter()));
+    promise(memberKey(PEER, peer), incarnation.write(new ByteWriter()));
   }
 
   /** What it remembers of each peer. */
   public Map<Member, Incarnation> peers() {
-    Map<Member, Incarnation> all = new HashMap<>();
+    return byMember(PEER, Incarnation::read);
+  }
+
+  public void remember(Member peer, Whereabouts whereabouts) {
+    promise(
+        memberKey(WHEREABOUTS, peer),
+        new ByteWriter().text(whereabouts.address()).u8(whereabouts.refilling() ? 1 : 0));
+  }
+
+  /** The whereabouts of each peer that has ever moved or been refilled. */
+  public Map<Member, Whereabouts> whereabouts() {
+    return byMember(WHEREABOUTS, in -> new Whereabouts(in.text(), in.u8() != 0));
+  }
+
+  private <T> Map<Member, T> byMember(int table, Function<ByteReader, T> reader) {
+    Map<Member, T> all = new HashMap<>();
     Page.walk(
         store,
-        new byte[] {PEER},
+        new byte[] {(byte) table},
         row -> {
           ByteReader key = new ByteReader(row.key());
           var _ = key.u8();
-          all.put(Members.read(key), Incarnation.read(new ByteReader(row.value())));
+          all.put(Members.read(key), reader.apply(new ByteReader(row.value())));
         });
     return all;
   }
@@ -338,7 +369,7 @@ public final class LogStore implements AutoCloseable {
     return new ByteWriter().u8(ENTRY).u64(position).toBytes();
   }
 
-  private static byte[] peerKey(Member peer) {
-    return Members.write(new ByteWriter().u8(PEER), peer).toBytes();
+  private static byte[] memberKey(int table, Member peer) {
+    return Members.write(new ByteWriter().u8(table), peer).toBytes();
   }
 }

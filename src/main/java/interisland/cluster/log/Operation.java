@@ -62,9 +62,13 @@ public sealed interface Operation {
   /**
    * What became of an earlier entry on one node, once it has failed on some.
    *
-   * @param needed on how many voters it must have failed to be skipped; 0 if this one applied it
+   * @param needed on how many voters it must have failed to be skipped; 0 if this one applied it,
+   *     and {@link #ASKS} if it casts no vote
    */
   record Verdict(Member member, long position, int needed) implements Operation {
+    /** The entry failed here, but may have been shown. Whoever applied it should say so. */
+    public static final int ASKS = 255;
+
     boolean applied() {
       return needed == 0;
     }

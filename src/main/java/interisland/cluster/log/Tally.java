@@ -22,7 +22,7 @@ public record Tally(Ruling ruling, List<Member> failedOn) {
   }
 
   public Tally after(Operation.Verdict verdict) {
-    if (ruling != Ruling.WAIT) {
+    if (ruling != Ruling.WAIT || verdict.needed() == Operation.Verdict.ASKS) {
       return this;
     }
     if (verdict.applied()) {

@@ -9,6 +9,7 @@ import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.FailedEntries;
 import interisland.cluster.apply.Proposer;
 import interisland.cluster.apply.ReplicatedState;
+import interisland.cluster.apply.SkipVotes;
 import interisland.cluster.apply.SwappableStore;
 import interisland.cluster.apply.Witnesses;
 import interisland.cluster.folder.CheckpointPolicy;
@@ -105,10 +106,16 @@ public final class ClusterNode implements ReplicatedLog {
     store.confineTo(environment.state());
     DataFolder data = new DataFolder(environment.disk());
     ReplicatedState state = new ReplicatedState(data, store, machine);
+    SkipVotes votes =
+        new SkipVotes(
+            readers::confine,
+            (showable, vote) -> environment.raft().execute(() -> started().keep(showable, vote)));
     FailedEntries failures =
         new FailedEntries(
             self,
             environment,
+            state,
+            votes,
             verdict -> toLeader(verdict.encode()),
             () -> environment.raft().execute(() -> started().overruled()));
     Witnesses witnesses =
@@ -140,7 +147,7 @@ public final class ClusterNode implements ReplicatedLog {
             shownVoters,
             sideJournal,
             readers,
-            failures::keepThrough,
+            votes,
             seed);
     participant = created;
     environment.raft().execute(created::start);

@@ -6,7 +6,6 @@ import interisland.cluster.message.PeerMessage.GivenFloor;
 import interisland.cluster.message.PeerMessage.WantFloor;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,27 +20,16 @@ final class FloorExchange {
   private final Peers peers;
   private final Proposer proposer;
   private final Readers readers;
-  private final LongConsumer keepThrough;
   private final long nonce;
   private @Nullable GivenFloor given;
   private boolean taken;
 
-  /**
-   * The nonce must differ at each start. {@code keepThrough} makes the node refuse to skip entries
-   * up to a position: a floor makes the peer show its view, even if no other node has built it.
-   */
-  FloorExchange(
-      Member self,
-      Peers peers,
-      Proposer proposer,
-      Readers readers,
-      LongConsumer keepThrough,
-      long nonce) {
+  /** The nonce must differ at each start. */
+  FloorExchange(Member self, Peers peers, Proposer proposer, Readers readers, long nonce) {
     this.self = self;
     this.peers = peers;
     this.proposer = proposer;
     this.readers = readers;
-    this.keepThrough = keepThrough;
     this.nonce = nonce;
   }
 
@@ -83,7 +71,6 @@ final class FloorExchange {
   void takeIfDue(RaftDriver raft) {
     if (!taken && given != null && raft.committed() >= given.read()) {
       taken = true;
-      keepThrough.accept(given.floor().enough());
       readers.takeFloor(given.floor());
     }
   }

@@ -2,6 +2,7 @@ package interisland.cluster.member;
 
 import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.Comparer;
+import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
@@ -40,7 +41,7 @@ record MessageRouter(
     /** Leaves the log for good with this folder, to be refilled. */
     void distrust(String why);
 
-    /** Asks to be refilled, if it waits for that and knows of a leader. */
+    /** Asks to be refilled, if it waits for that, has consent and knows of a leader. */
     void recover();
 
     /** Greets the peers now. */
@@ -56,6 +57,13 @@ record MessageRouter(
         if (standing.voters(driver).contains(from)) {
           comparer.greeted(from, hello.doubt());
         }
+        if (hello.condition() == Condition.RECOVERING) {
+          peers.consentToRefill(from);
+        }
+        node.recover();
+      }
+      case PeerMessage.MayRefill _ -> {
+        peers.consented(from);
         node.recover();
       }
       case PeerMessage.Offer offer -> catchUp.offered(offer);

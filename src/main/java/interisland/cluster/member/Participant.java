@@ -10,6 +10,7 @@ import interisland.cluster.apply.Comparer;
 import interisland.cluster.apply.Proposer;
 import interisland.cluster.apply.Provenance;
 import interisland.cluster.apply.Return;
+import interisland.cluster.apply.SkipVotes;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.folder.CheckpointStore;
@@ -25,6 +26,7 @@ import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
 import interisland.cluster.log.Operation;
 import interisland.cluster.log.ReplicatedMachine;
+import interisland.cluster.log.Showable;
 import interisland.cluster.log.SideJournal;
 import interisland.cluster.message.Dissent;
 import interisland.cluster.message.PeerInbox;
@@ -38,7 +40,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private final Proposer proposer;
   private final SideJournal sideJournal;
   private final Readers readers;
+  private final SkipVotes votes;
   private final FloorExchange floors;
   private final Applier applier;
   private final Provenance provenance;
@@ -139,7 +141,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       Supplier<CompletableFuture<List<Member>>> shownVoters,
       SideJournal sideJournal,
       Readers readers,
-      LongConsumer keepThrough,
+      SkipVotes votes,
       long seed) {
     this.self = self;
     this.environment = environment;
@@ -147,10 +149,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     this.proposer = proposer;
     this.sideJournal = sideJournal;
     this.readers = readers;
+    this.votes = votes;
     random = new SplittableRandom(seed);
     clock = new RaftClock(environment.raft());
     peers = new Peers(self, addresses, environment);
-    floors = new FloorExchange(self, peers, proposer, readers, keepThrough, random.nextLong());
+    floors = new FloorExchange(self, peers, proposer, readers, random.nextLong());
     checkpoints = new CheckpointStore(data, environment);
     sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
     changes =
@@ -251,6 +254,20 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     } else if (to != null) {
       peers.send(to, message);
     }
+  }
+
+  /** See {@link SkipVotes.Keeper}. */
+  void keep(Showable showable, Operation.@Nullable Verdict vote) {
+    guarded(
+        () -> {
+          if (log != null) {
+            log.setShowable(showable);
+            log.sync();
+            if (vote != null) {
+              forward(vote.encode());
+            }
+          }
+        });
   }
 
   void changeMembers(
@@ -563,6 +580,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   private void run(LogStore opened, Checkpoint checkpoint) {
     log = opened;
+    votes.recall(opened.showable());
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);
     restamper = new Restamper(opened, environment, peers, random, this::failed);
@@ -633,7 +651,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   @Override
   public void recover() {
     Member source = condition == Condition.RECOVERING ? peers.claimedLeader() : null;
-    if (source != null) {
+    if (source != null && peers.mayRefill(standing.voters(raft))) {
       catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), true));
     }
   }

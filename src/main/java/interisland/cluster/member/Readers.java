@@ -1,6 +1,7 @@
 package interisland.cluster.member;
 
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Showable;
 import java.util.Optional;
 
 /** What a node's log tells and asks the read fence. Calls come on the state loop unless noted. */
@@ -26,6 +27,14 @@ public interface Readers {
    */
   default Optional<Floor> floorForPeer() {
     return Optional.empty();
+  }
+
+  /**
+   * On any thread: from now on, show and help to show only these views. Returns false, and changes
+   * nothing, if one past a new limit may have been shown already.
+   */
+  default boolean confine(Showable showable) {
+    return true;
   }
 
   /** On the raft loop, as the state loop is busy: a peer has given this node its first floor. */

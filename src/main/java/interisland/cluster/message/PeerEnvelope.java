@@ -48,6 +48,7 @@ public record PeerEnvelope(
           case PeerMessage.Hello hello -> write(out.u8('H'), hello);
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Unheard _ -> out.u8('u');
+          case PeerMessage.MayRefill _ -> out.u8('y');
           case PeerMessage.WantEffects want ->
               out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
           case PeerMessage.EffectFrames some ->
@@ -113,6 +114,7 @@ public record PeerEnvelope(
                   : null);
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'u' -> new PeerMessage.Unheard();
+      case 'y' -> new PeerMessage.MayRefill();
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
       case 'S' -> new PeerMessage.Shortcut(in.varint());

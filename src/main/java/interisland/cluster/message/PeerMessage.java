@@ -50,6 +50,9 @@ public sealed interface PeerMessage {
   /** The leader hears a majority, but not the receiver. Sent with each heartbeat. */
   record Unheard() implements PeerMessage {}
 
+  /** The sender has durably agreed that the receiver is refilled at the address that it has now. */
+  record MayRefill() implements PeerMessage {}
+
   /**
    * A returning node asks the leader for {@link Effects}. If {@code mayFetch}, the answer may be a
    * {@link Shortcut}.

@@ -42,10 +42,14 @@ public final class Peers {
 
     /** When a message in its name last came from an address that is not believed. */
     @Nullable Long strayNanos;
+
+    /** When it last agreed to a refill of this node. */
+    @Nullable Long consentNanos;
   }
 
   private final Member self;
   private final AddressBook addresses;
+  private final Seats seats;
   private final Environment environment;
   private final Map<Member, Peer> known = new LinkedHashMap<>();
   private Map<Member, Incarnation> recalled = Map.of();
@@ -58,6 +62,7 @@ public final class Peers {
     this.self = self;
     this.addresses = addresses;
     this.environment = environment;
+    seats = new Seats(self, addresses);
   }
 
   public String addressOf(Member member) {
@@ -75,6 +80,7 @@ public final class Peers {
   /** What a log remembers of the peers is true, even if the log is not trusted. */
   public void recall(LogStore source) {
     recalled = source.peers();
+    seats.recall(source);
   }
 
   /** Whether each of the other voters has heard of this start, and found no fault with it. */
@@ -88,7 +94,11 @@ public final class Peers {
   /** Speaks for a trusted log from now on, and keeps in it what peers have shown of themselves. */
   public void speakFor(LogStore trusted, Incarnation durable) {
     if (log == null) {
-      known.values().forEach(peer -> peer.incarnation = Incarnation.NONE);
+      for (Peer peer : known.values()) {
+        peer.incarnation = Incarnation.NONE;
+        peer.consentNanos = null;
+      }
+      seats.keepIn(trusted);
     }
     log = trusted;
     heard &= durable.equals(incarnation);
@@ -97,6 +107,7 @@ public final class Peers {
 
   public void detach() {
     log = null;
+    seats.keepIn(null);
     incarnation = Incarnation.NONE;
   }
 
@@ -136,7 +147,9 @@ public final class Peers {
               "it was founded apart from this node, or from other files; empty the data folder of whichever node is wrong");
       return false;
     }
-    if (isNew && !addresses.heard(sender, envelope.address())) {
+    Seats.Claim claim =
+        isNew ? seats.claim(sender, envelope.address(), envelope.incarnation()) : Seats.Claim.TAKEN;
+    if (claim != Seats.Claim.TAKEN) {
       peer.strayNanos = peer.heardNanos;
       if (peer.hello != null) {
         // Another machine must not keep the member's last greeting current.
@@ -147,8 +160,11 @@ public final class Peers {
           .raise(
               AlarmKind.PEER_ADDRESS,
               sender.name(),
-              "it speaks from %s; if it has moved there, say so under [members] in the config of %s"
-                  .formatted(envelope.address(), self.name()));
+              claim == Seats.Claim.NOT_CONFIGURED
+                  ? "it speaks from %s; if it has moved there, say so under [members] in the config of %s"
+                      .formatted(envelope.address(), self.name())
+                  : "it speaks from %s, but a machine at %s may have been refilled in its place; stop one, empty the other's data folder, and use `member replace`"
+                      .formatted(envelope.address(), addresses.of(sender)));
       return false;
     }
     if (!envelope.address().equals(addresses.of(sender))) {
@@ -171,6 +187,9 @@ public final class Peers {
     }
     if (message instanceof Hello hello) {
       peer.hello = hello;
+      if (vouched && log != null) {
+        seats.settled(sender);
+      }
       environment.alarms().clear(FOREIGN, sender.name());
       if (!isImpersonated(peer)) {
         environment.alarms().clear(AlarmKind.PEER_ADDRESS, sender.name());
@@ -180,8 +199,31 @@ public final class Peers {
   }
 
   private boolean isImpersonated(Peer peer) {
-    return peer.strayNanos != null
-        && (environment.raft().nanos() - peer.strayNanos) / 1_000_000 < REACHABLE_MS;
+    return isRecent(peer.strayNanos);
+  }
+
+  private boolean isRecent(@Nullable Long nanos) {
+    return nanos != null && (environment.raft().nanos() - nanos) / 1_000_000 < REACHABLE_MS;
+  }
+
+  /** Tells a peer which waits to be refilled that it may be; see {@link Seats}. */
+  public void consentToRefill(Member peer) {
+    if (seats.consent(peer)) {
+      send(peer, new PeerMessage.MayRefill());
+    }
+  }
+
+  public void consented(Member peer) {
+    requireNonNull(known.get(peer)).consentNanos = environment.raft().nanos();
+  }
+
+  /** Whether a majority of the voters, not counting this node, have just agreed to its refill. */
+  public boolean mayRefill(List<Member> voters) {
+    return voters.stream()
+            .map(known::get)
+            .filter(peer -> peer != null && isRecent(peer.consentNanos))
+            .count()
+        > voters.size() / 2;
   }
 
   private void clearAlarms(Member peer) {

@@ -2,6 +2,7 @@ package interisland.node.gateway;
 
 import interisland.cluster.fence.Fence;
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Showable;
 import interisland.cluster.member.Readers;
 import interisland.cluster.state.IslandState;
 import java.util.Optional;
@@ -16,6 +17,11 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
   @Override
   public void withhold(long through) {
     fence.withhold(through);
+  }
+
+  @Override
+  public boolean confine(Showable showable) {
+    return fence.confine(showable);
   }
 
   @Override

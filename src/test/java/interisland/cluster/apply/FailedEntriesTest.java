@@ -7,6 +7,7 @@ import interisland.base.health.Refusal;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Showable;
 import interisland.cluster.member.ChainMachine;
 import interisland.cluster.member.ClusterNodeTest;
 import interisland.cluster.member.Founding;
@@ -89,6 +90,34 @@ class FailedEntriesTest {
     island.write(island.leader(), 1);
     island.assertConverges();
     island.nodes.forEach(node -> assertThat(node.alarmKinds()).isEmpty());
+  }
+
+  @Test
+  void aVoteBindsItsNodeThroughARestartUntilTheRuling() {
+    found(1, 3);
+    Node down = island.followers().getFirst();
+    Node voter = island.followers().getLast();
+    down.kill();
+    long number = poison(island.nodes);
+    var _ = island.leader().propose(100);
+    island.run(1000);
+    island.nodes.stream().filter(node -> !node.equals(down)).forEach(Node::kill);
+    assertThat(storedRange(voter).awaitsRuling()).isTrue();
+
+    island.nodes.forEach(node -> node.failsOn = _ -> false);
+    island.nodes.forEach(Node::start);
+    island.assertConverges();
+    island.run(2000);
+    assertThat(voter.machine.holds(number)).isTrue();
+    voter.kill();
+    assertThat(storedRange(voter)).isEqualTo(Showable.ALL);
+  }
+
+  private static Showable storedRange(Node node) {
+    DataFolder data = DataFolder.ofStopped(node.disk);
+    try (LogStore log = data.open(data.newestCheckpoint()).log()) {
+      return log.showable();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package interisland.cluster.fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.log.Member;
+import interisland.cluster.log.Showable;
 import interisland.cluster.state.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -178,6 +179,34 @@ class FenceTest {
     island.node("b").fence.strand();
     island.scheduler.runFor(1);
     assertThat(read).isCompletedExceptionally();
+  }
+
+  @Test
+  void aNodeThatHasHelpedToShowAViewCannotDisownIt() {
+    island.node("c").host.kill();
+    long position = island.commit();
+    within(300, island.node("a").fence.readAtLeast(position)).join();
+
+    assertThat(island.node("b").fence.confine(Showable.ALL.before(position))).isFalse();
+    assertThat(island.node("b").fence.confine(Showable.ALL.before(position + 1))).isTrue();
+    assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatVotedToSkipAnEntryHelpsNobodyToShowIt(boolean skipped) {
+    island.node("c").host.kill();
+    long position = island.commit();
+    Fence voter = island.node("b").fence;
+    assertThat(voter.confine(skipped ? Showable.from(position + 1) : Showable.ALL.before(position)))
+        .isTrue();
+    Fence other = island.start("a").fence;
+    island.scheduler.runFor(200);
+    assertThat(within(300, other.read())).isCompletedExceptionally();
+
+    assertThat(voter.confine(Showable.ALL)).isTrue();
+    island.scheduler.runFor(300);
+    assertThat(within(3, other.read()).join().position()).isEqualTo(position);
   }
 
   @Test

@@ -80,6 +80,7 @@ class PeerEnvelopeTest {
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
           new PeerMessage.Unheard(),
+          new PeerMessage.MayRefill(),
           new PeerMessage.AskNoted(-2, new Operation.Replacing("old", MEMBER), true),
           new PeerMessage.Noted(-2, true),
           new PeerMessage.Digest(

@@ -1,0 +1,66 @@
+package interisland.cluster.apply;
+
+import interisland.cluster.log.Operation.Verdict;
+import interisland.cluster.log.Showable;
+import interisland.cluster.log.Tally.Ruling;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node from both voting to skip an entry and helping to show it. Each of those takes a
+ * majority, so no entry is both shown and skipped. Any thread may call.
+ */
+public final class SkipVotes {
+  /** The node's own disk, and the way to the island's log. */
+  @FunctionalInterface
+  public interface Keeper {
+    /** Stores the range durably, and only then sends the vote. It may fail to do either. */
+    void keep(Showable showable, @Nullable Verdict vote);
+  }
+
+  private final Predicate<Showable> fence;
+  private final Keeper keeper;
+  private volatile Showable showable = Showable.ALL;
+  private boolean recalled;
+
+  /** {@code fence} takes on a range, unless it may have helped to show a view past its limit. */
+  public SkipVotes(Predicate<Showable> fence, Keeper keeper) {
+    this.fence = fence;
+    this.keeper = keeper;
+  }
+
+  /** Takes what an earlier process stored. Call it before the fence can get a floor. */
+  public synchronized void recall(Showable stored) {
+    if (!recalled) {
+      recalled = true;
+      var _ = confine(stored);
+    }
+  }
+
+  Showable showable() {
+    return showable;
+  }
+
+  /** Votes to skip an entry. Returns false instead if that entry may have been shown. */
+  synchronized boolean cast(Verdict vote) {
+    if (!confine(showable.before(vote.position()))) {
+      return false;
+    }
+    keeper.keep(showable, vote);
+    return true;
+  }
+
+  /** The state at this position has the ruling, so any node that gets there knows it too. */
+  synchronized void ruled(Ruling ruling, long position) {
+    var _ = confine(Showable.from(ruling == Ruling.SKIP ? position : showable.least()));
+    keeper.keep(showable, null);
+  }
+
+  private boolean confine(Showable next) {
+    boolean taken = fence.test(next);
+    if (taken) {
+      showable = next;
+    }
+    return taken;
+  }
+}
