@@ -7,6 +7,7 @@ import interisland.replication.partial.ask.Arrival;
 import interisland.ticket.Wakes.Wake;
 import interisland.zone.lookup.Answer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ final class Resolution {
   private static final int SLICE = 256;
 
   private static final Comparator<Question> QUESTIONS =
-      Comparator.comparing(Question::name)
+      Comparator.<Question, byte[]>comparing(question -> question.name().wire(), Arrays::compare)
           .thenComparingInt(Question::type)
           .thenComparing(Question::confirm);
 
@@ -65,7 +66,7 @@ final class Resolution {
   }
 
   void wakeWithin(Name apex) {
-    if (ticketStore.open() > 0) {
+    if (ticketStore.mayWaitWithin(apex)) {
       wakes.addSubtree(apex);
     }
   }
@@ -93,12 +94,13 @@ final class Resolution {
   /** Reads up to so many tickets, looks at those in woken subtrees, and returns the work done. */
   private int surveySome(int limit) {
     Wakes.Survey survey = wakes.survey(ticketStore.waitingEnd());
-    List<Ticket> read = ticketStore.waiting(survey.from(), survey.to(), limit);
-    List<Ticket> woken = read.stream().filter(each -> wakes.isSurveyed(each.awaited())).toList();
-    long next = read.size() < limit ? survey.to() : read.getLast().place() + 1;
-    wakes.surveyReached(next);
+    TicketStore.Stretch read =
+        ticketStore.waitingWithin(wakes.surveyed(), survey.from(), survey.to(), limit);
+    List<Ticket> woken =
+        read.tickets().stream().filter(each -> wakes.isSurveyed(each.awaited())).toList();
+    wakes.surveyReached(read.next());
     lookAt(woken, new Wake(Name.ROOT, Arrival.OTHER, 0));
-    return woken.size() + (int) Math.min(read.size(), (next - survey.from()) / PASSED_FOR_ONE);
+    return woken.size() + (int) Math.min(limit, read.work() / PASSED_FOR_ONE);
   }
 
   private void lookAt(List<Ticket> tickets, Wake wake) {

@@ -12,15 +12,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored tickets, in two logs. Invariant: a ticket is in exactly one of them. A pending ticket
- * is found by the name that it awaits, and an answered one by its place in its inbox. Both are
- * found by their fingerprint, and by their number if that is in their ID. The state loop owns it.
+ * The stored tickets, in two logs. Invariant: between commands, a ticket is in exactly one of them.
+ * A pending ticket is found by the name that it awaits and by the {@link SubtreeTags} above that,
+ * and an answered one by its place in its inbox. Both are found by their fingerprint, and by their
+ * number if that is in their ID. The state loop owns it.
  */
 final class TicketStore {
+  /** For more subtrees than this, one pass over all tickets is quicker than asking the index. */
+  private static final int MAX_SOUGHT_SUBTREES = 64;
+
   private static final byte[] TOTALS = TicketTable.TOTALS.key().toBytes();
   private static final byte[] UNPINNED = TicketTable.UNPINNED.key().toBytes();
 
@@ -32,12 +38,21 @@ final class TicketStore {
    */
   record Waiters(List<Ticket> tickets, int work, long next) {}
 
+  /**
+   * The waiting tickets of some pages.
+   *
+   * @param work how many places were passed over
+   * @param next the place to go on from
+   */
+  record Stretch(List<Ticket> tickets, long work, long next) {}
+
   final TicketIds ids;
   final Counts counts;
 
   private final Store store;
   private final IndexedLog waiting;
   private final IndexedLog answered;
+  private final SubtreeTags tags;
   private long issued;
   private long open;
 
@@ -47,6 +62,7 @@ final class TicketStore {
   TicketStore(Store store, byte[] secret) {
     this.store = store;
     ids = new TicketIds(store, secret);
+    tags = new SubtreeTags(ids);
     waiting = TicketTable.WAITING.log(store);
     answered = TicketTable.ANSWERED.log(store);
     counts = new Counts(store, new ByteReader(Sha256.of(secret, secret)).u64());
@@ -108,7 +124,7 @@ final class TicketStore {
   }
 
   /** The newest ticket of a requester and question. Any thread may call. */
-  synchronized @Nullable Ticket latest(TicketRequest application, byte[] fingerprint) {
+  @Nullable Ticket latest(TicketRequest application, byte[] fingerprint) {
     Predicate<Ticket> isSame = ticket -> ticket.application().isRepeatOf(application);
     Ticket pending = newest(waiting, hashOf(fingerprint), isSame);
     return pending != null ? pending : newest(answered, hashOf(fingerprint), isSame);
@@ -153,23 +169,27 @@ final class TicketStore {
             now));
   }
 
-  /** Under the lock, so that {@link #latest} never finds the ticket gone. */
-  private synchronized void replace(Ticket pending, Ticket next) {
-    waiting.remove(pending.place());
+  /** In this order, {@link #latest} on another thread never finds the ticket gone. */
+  private void replace(Ticket pending, Ticket next) {
     append(next, ids.fingerprint(next.application()));
+    waiting.remove(pending.place());
   }
 
   /** Puts a ticket at the end of its log, and counts nothing. */
   void append(Ticket ticket, byte[] fingerprint) {
-    IndexedLog log = ticket.answered() ? answered : waiting;
+
     long sought =
         ticket.answered()
             ? hashOfSeq(ticket.application().inbox(), ticket.seq())
             : ids.hash(ticket.awaited().wire());
-    if (ticket.isDerived()) {
-      log.add(ticket.toBytes(), sought, hashOf(fingerprint));
+    long[] hashes =
+        ticket.isDerived()
+            ? new long[] {sought, hashOf(fingerprint)}
+            : new long[] {sought, hashOf(fingerprint), hashOfNumber(ticket.number())};
+    if (ticket.answered()) {
+      answered.add(ticket.toBytes(), hashes);
     } else {
-      log.add(ticket.toBytes(), sought, hashOf(fingerprint), hashOfNumber(ticket.number()));
+      waiting.addTagged(ticket.toBytes(), hashes, tags.above(ticket.awaited()));
     }
   }
 
@@ -239,6 +259,39 @@ final class TicketStore {
   /** The first pending tickets from one place up to, and not including, another. */
   List<Ticket> waiting(long from, long to, int limit) {
     return tickets(waiting.read(from, to, limit));
+  }
+
+  /** False only if no ticket awaits the apex or a name below it. */
+  boolean mayWaitWithin(Name apex) {
+    return open > 0 && (apex.isRoot() || pagesWithin(Set.of(apex), 0, 1).length > 0);
+  }
+
+  /**
+   * About so many pending tickets from one place up to, and not including, another. Those that it
+   * passes over await no name at or below any of the apexes.
+   */
+  Stretch waitingWithin(Set<Name> apexes, long from, long to, int limit) {
+    if (apexes.size() > MAX_SOUGHT_SUBTREES || apexes.contains(Name.ROOT)) {
+      List<Ticket> read = waiting(from, to, limit);
+      long next = read.size() < limit ? to : read.getLast().place() + 1;
+      return new Stretch(read, next - from, next);
+    }
+    List<Ticket> read = new ArrayList<>();
+    long[] pages = pagesWithin(apexes, from, Math.ceilDiv(limit, waiting.pageSize()));
+    long next = to;
+    for (long page : pages) {
+      next = Math.min(page + waiting.pageSize(), to);
+      read.addAll(waiting(Math.max(page, from), next, Integer.MAX_VALUE));
+    }
+    return new Stretch(read, (long) (pages.length + apexes.size()) * waiting.pageSize(), next);
+  }
+
+  private long[] pagesWithin(Set<Name> apexes, long from, int limit) {
+    long[] hashes =
+        apexes.stream()
+            .flatMapToLong(apex -> LongStream.of(ids.hash(apex.wire()), tags.below(apex)))
+            .toArray();
+    return waiting.findPages(hashes, from, limit);
   }
 
   /** The first answered tickets from a place on. */

@@ -53,6 +53,9 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   private static final int RESERVE_SHARES = 100;
 
+  /** Enough for the names of one full reply. */
+  private static final int SLICES_A_RELEASE = 2;
+
   private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = TicketTable.SETTINGS.key().toBytes();
 
@@ -521,6 +524,14 @@ public final class Tickets implements StateModule<TicketCommand> {
       refusals.arrived(name, arrival, replica.elapsed());
       if (arrival == Arrival.REPLY) {
         refetcher.replied(name);
+      }
+    }
+
+    /** Answering at once spares a log entry, and the wakes never reach the store. */
+    @Override
+    public void released() {
+      for (int i = 0; i < SLICES_A_RELEASE && loaded().resolution.isDue(); i++) {
+        apply(new TicketCommand.Resolve());
       }
     }
 

@@ -40,8 +40,7 @@ final class Wakes {
   }
 
   /**
-   * One pass over the pending tickets, for all the subtrees that were queued at its start. No index
-   * has names in order, so a pass reads every ticket.
+   * One pass over the pending tickets, for all the subtrees that were queued at its start.
    *
    * @param subtrees how many it is for; 0 if none is under way
    * @param from the place to go on from
@@ -115,6 +114,11 @@ final class Wakes {
       }
     }
     return survey;
+  }
+
+  /** The apexes of the {@link #survey}. */
+  Set<Name> surveyed() {
+    return surveyed;
   }
 
   boolean isSurveyed(Name name) {

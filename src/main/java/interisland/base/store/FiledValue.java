@@ -51,10 +51,10 @@ public record FiledValue(long file, long offset, int length, int checksum) {
   }
 
   /** Throws {@link DamagedException} unless the folder has the value as it was written. */
-  byte[] load(Path folder) {
+  byte[] load(Path folder, OpenFiles files) {
     byte[] value = new byte[length];
     try {
-      copy(folder, value, 0);
+      files.read(file, offset, ByteBuffer.wrap(value));
     } catch (EOFException | NoSuchFileException e) {
       throw new DamagedException(fileIn(folder) + " is missing, or ends early", e);
     } catch (IOException e) {

@@ -53,6 +53,7 @@ final class FilingStore implements Store {
   private final Disk disk;
   private final Path folder;
   private final ValueFiles files;
+  private final OpenFiles opened;
   private final AtomicInteger readers = new AtomicInteger();
   private final Object sweeping = new Object();
   private volatile Consumer<DamagedException> damageListener = _ -> {};
@@ -65,6 +66,7 @@ final class FilingStore implements Store {
     this.rows = rows;
     this.folder = folder;
     files = new ValueFiles(folder);
+    opened = new OpenFiles(folder);
   }
 
   @Override
@@ -111,7 +113,8 @@ final class FilingStore implements Store {
     if (closed) {
       throw closedFailure();
     }
-    rows.put(key, files.append(value).write(new ByteWriter()).toBytes());
+    rows.put(
+        key, files.append(value, Keyspace.isFiledBriefly(key)).write(new ByteWriter()).toBytes());
   }
 
   @Override
@@ -326,6 +329,11 @@ final class FilingStore implements Store {
   private void deleteUnlessRead(long file) {
     if (readers.get() == 0) {
       Folders.delete(ValueFiles.path(folder, file));
+      try {
+        opened.forget(file);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
@@ -369,7 +377,7 @@ final class FilingStore implements Store {
 
   private byte[] load(byte[] row) {
     try {
-      return place(row).load(folder);
+      return place(row).load(folder, opened);
     } catch (DamagedException damage) {
       throw reported(damage);
     }
@@ -397,6 +405,7 @@ final class FilingStore implements Store {
     synchronized (this) {
       closed = true;
       try {
+        opened.close();
         files.close();
       } catch (IOException e) {
         LOG.debug("{} did not close cleanly; no saved copy is affected", folder, e);

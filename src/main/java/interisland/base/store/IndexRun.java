@@ -1,13 +1,18 @@
 package interisland.base.store;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index entries of a stretch of an {@link IndexedLog}, written once. They lie in buckets by the
  * top bits of their hashes, oldest first. Each group of eight buckets has a Bloom filter, which
- * stays in memory once it has been read. The log's lock guards it.
+ * stays in memory once it has been read. A search needs the log's lock, which keeps the rows from
+ * being deleted.
  *
- * <p>An entry is the top 40 bits of a hash, and then its record's place within the stretch.
+ * <p>An entry is the top 40 bits of a hash, and then its record's place within the stretch. A
+ * bucket stores it in six bytes, without the bits that its own number gives.
  */
 final class IndexRun {
   /** Eight runs of one tier make one of the next. */
@@ -18,10 +23,11 @@ final class IndexRun {
   static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
 
   /** A filter's bits for each entry, by tier. The last tier has none, which bounds the memory. */
-  private static final int[] FILTER_BITS = {20, 20, 16, 8, 0};
+  private static final int[] FILTER_BITS = {20, 16, 10, 0};
 
   static final int TIERS = FILTER_BITS.length;
 
+  private static final int STORED_BYTES = 6;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final long MIXER = 0xbf58476d1ce4e5b9L;
 
@@ -36,17 +42,20 @@ final class IndexRun {
   private final int tier;
   private final long number;
   private final int bucketBits;
-  private long[][] filters = new long[0][];
+  private final int placeBits;
+  private final AtomicReferenceArray<long @Nullable []> filters;
 
   IndexRun(Store store, LogKeys keys, int segmentBits, int tier, long number) {
     this.store = store;
     this.keys = keys;
     this.tier = tier;
     this.number = number;
-    first = number << (segmentBits + tier * FAN_BITS);
-    end = (number + 1) << (segmentBits + tier * FAN_BITS);
-    // A bucket is for 128 records, which is 2 KiB if each has two hashes.
+    placeBits = segmentBits + tier * FAN_BITS;
+    first = number << placeBits;
+    end = (number + 1) << placeBits;
+    // A bucket is for 128 records, which is 1.5 KiB if each has two hashes.
     bucketBits = Math.max(FAN_BITS, segmentBits - 7) + tier * FAN_BITS;
+    filters = new AtomicReferenceArray<>(FILTER_BITS[tier] == 0 ? 0 : groups());
   }
 
   static boolean matches(long entry, long hash) {
@@ -57,28 +66,67 @@ final class IndexRun {
     return 1 << (bucketBits - FAN_BITS);
   }
 
-  long[] bucket(int bucket) {
-    return Longs.read(store.get(keys.bucket(tier, number, bucket)));
+  int groupOf(long hash) {
+    return bucketOf(hash) >>> FAN_BITS;
   }
 
-  int bucketOf(long hash) {
+  private int bucketOf(long hash) {
     return (int) (hash >>> (Long.SIZE - bucketBits));
+  }
+
+  /** The places of the entries with this hash, in order. */
+  long[] find(long hash) {
+    Longs places = new Longs();
+    long sought = pack(hash) >>> placeBits;
+    for (ByteBuffer row = readBucket(bucketOf(hash)); row.hasRemaining(); ) {
+      long packed = next(row);
+      if (packed >>> placeBits == sought) {
+        places.add(first + (packed & (end - first - 1)));
+      }
+    }
+    return places.toArray();
+  }
+
+  /** Adds a bucket's entries to those of a run that starts so many places earlier. */
+  void copyBucket(int bucket, long offset, Longs entries) {
+    long top = (long) bucket << (Long.SIZE - bucketBits);
+    for (ByteBuffer row = readBucket(bucket); row.hasRemaining(); ) {
+      long packed = next(row);
+      entries.add(
+          top | (packed >>> placeBits) << PLACE_BITS | (offset + (packed & (end - first - 1))));
+    }
+  }
+
+  private ByteBuffer readBucket(int bucket) {
+    byte[] row = store.get(keys.bucket(tier, number, bucket));
+    return ByteBuffer.wrap(row == null ? new byte[0] : row);
+  }
+
+  private long pack(long entry) {
+    return (entry << bucketBits >>> (bucketBits + PLACE_BITS)) << placeBits
+        | (entry & (end - first - 1));
+  }
+
+  private static long next(ByteBuffer row) {
+    return Integer.toUnsignedLong(row.getInt()) << Character.SIZE | row.getChar();
   }
 
   /** False only if no entry has this hash. */
   boolean mayHave(long hash) {
-    if (FILTER_BITS[tier] == 0) {
-      return true;
+    int group = groupOf(hash);
+    if (filters.length() > 0 && filters.get(group) == null) {
+      filters.set(group, Longs.read(store.get(keys.filter(tier, number, group))));
     }
-    if (filters.length == 0) {
-      filters = new long[groups()][];
-    }
-    int group = bucketOf(hash) / FAN;
-    long[] filter = filters[group];
-    if (filter == null) {
-      filter = Longs.read(store.get(keys.filter(tier, number, group)));
-      filters[group] = filter;
-    }
+    return !isKnownToLack(hash);
+  }
+
+  /** Whether a filter that is already in memory rules the hash out. It needs no lock. */
+  boolean isKnownToLack(long hash) {
+    long[] filter = filters.length() == 0 ? null : filters.get(groupOf(hash));
+    return filter != null && !passes(filter, hash);
+  }
+
+  private static boolean passes(long[] filter, long hash) {
     int at = place(hash, filter.length);
     return filter.length > 0
         && ((bits(hash, 0) & ~filter[at]) | (bits(hash, 1) & ~filter[at + 1])) == 0;
@@ -92,30 +140,42 @@ final class IndexRun {
   /** Writes all the entries of one group, which are given oldest first. */
   void write(int group, Longs entries) {
     long[] filter = new long[2 * Math.ceilDiv(entries.size() * FILTER_BITS[tier], 2 * Long.SIZE)];
-    Longs[] buckets = new Longs[FAN];
-    Arrays.setAll(buckets, _ -> new Longs());
-    for (int i = 0; i < entries.size(); i++) {
-      long entry = entries.get(i);
-      buckets[bucketOf(entry) % FAN].add(entry);
-    }
+    int[] sizes = survey(entries, filter);
+    ByteBuffer[] buckets = new ByteBuffer[FAN];
+    Arrays.setAll(buckets, i -> ByteBuffer.allocate(sizes[i] * STORED_BYTES));
+    fill(buckets, entries);
     for (int i = 0; i < FAN; i++) {
-      if (filter.length > 0) {
-        fill(filter, buckets[i].toArray());
-      }
-      putUnlessEmpty(
-          keys.bucket(tier, number, group * FAN + i), buckets[i].toBytes(0, buckets[i].size()));
+      putUnlessEmpty(keys.bucket(tier, number, group * FAN + i), buckets[i].array());
     }
-    putUnlessEmpty(keys.filter(tier, number, group), Longs.write(filter, 0, filter.length));
+    putUnlessEmpty(keys.filter(tier, number, group), Longs.write(filter));
   }
 
-  private static void fill(long[] filter, long[] entries) {
-    Arrays.sort(entries);
-    for (int i = 0; i < entries.length; i++) {
-      long hash = i > 0 && matches(entries[i - 1], entries[i]) ? entries[i] ^ REPEATED : entries[i];
-      int at = place(hash, filter.length);
-      filter[at] |= bits(hash, 0);
-      filter[at + 1] |= bits(hash, 1);
+  /** Fills a group's filter, and returns how many of its entries each bucket gets. */
+  private int[] survey(Longs entries, long[] filter) {
+    int[] sizes = new int[FAN];
+    for (int i = 0; i < entries.size(); i++) {
+      sizes[bucketOf(entries.get(i)) % FAN]++;
+      if (filter.length > 0) {
+        note(filter, entries.get(i));
+      }
     }
+    return sizes;
+  }
+
+  private void fill(ByteBuffer[] buckets, Longs entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      long packed = pack(entries.get(i));
+      buckets[bucketOf(entries.get(i)) % FAN]
+          .putInt((int) (packed >>> Character.SIZE))
+          .putChar((char) packed);
+    }
+  }
+
+  private static void note(long[] filter, long entry) {
+    long hash = passes(filter, entry) ? entry ^ REPEATED : entry;
+    int at = place(hash, filter.length);
+    filter[at] |= bits(hash, 0);
+    filter[at + 1] |= bits(hash, 1);
   }
 
   private void putUnlessEmpty(byte[] key, byte[] value) {

@@ -1,44 +1,49 @@
 package interisland.base.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Millions of small records in a store, which are appended, found by hashes, and removed in any
- * order. It writes about one row for every 20 records, where a table with two indexes would write
- * three for each. See journal/tickets-in-pages.md.
+ * order. It writes about one row for every 25 records, where a table with two indexes would write
+ * three for each. See journal/tickets-in-pages.md and journal/life-of-a-miss.md.
  *
  * <p>After a {@link #flush}, its rows depend only on what was added and removed. Make a new object
- * after the store was replaced. The store's writer changes it, and any thread may read.
+ * after the store was replaced. The store's writer changes it, and any thread may read. A search
+ * for a hash that no record has seldom takes the log's lock, so it does not wait for the writer.
  */
 public final class IndexedLog {
-  private static final int SEGMENT_BITS = 12;
+  private static final long[] NO_TAGS = {};
 
   /** A record, and its place. Places count the records ever added, from 0. */
   public record Entry(long place, byte[] record) {}
 
+  private final LogShape shape;
   private final Neighbours neighbours = new Neighbours();
+  private final LiveRecords live;
   private final LogPages pages;
   private final LogIndex index;
 
   /**
    * It takes the keys under the prefix, in that table and in the {@linkplain Keyspace#FILED filed}
-   * one of the same number.
+   * and {@linkplain Keyspace#FILED_BRIEFLY briefly filed} ones of the same number.
    */
   public IndexedLog(Store store, byte[] prefix) {
-    this(store, new LogKeys(prefix), SEGMENT_BITS);
+    this(store, new LogKeys(prefix), LogShape.STORED);
   }
 
-  IndexedLog(Store store, LogKeys keys, int segmentBits) {
-
-    pages = new LogPages(store, keys, neighbours);
-    index = new LogIndex(store, keys, segmentBits, neighbours);
+  IndexedLog(Store store, LogKeys keys, LogShape shape) {
+    this.shape = shape;
+    live = new LiveRecords(store, keys, shape);
+    pages = new LogPages(store, keys, shape, live, neighbours);
+    index = new LogIndex(store, keys, shape, pages, this);
   }
 
   /** The place of the next record. */
-  public synchronized long end() {
+  public long end() {
     return pages.end();
   }
 
@@ -48,10 +53,28 @@ public final class IndexedLog {
    * @param hashes one or more to find it by, the first most quickly; their top bits must be even,
    *     whatever a client sends
    */
-  public synchronized void add(byte[] record, long... hashes) {
+  public void add(byte[] record, long... hashes) {
+    addTagged(record, hashes, NO_TAGS);
+  }
 
-    index.add(pages.end(), hashes);
-    pages.add(record, hashes[0]);
+  /**
+   * The same, with tags. A tag is a hash that many records may share. It is indexed only once for
+   * each page, so only {@link #findPages} is sure to lead to its records.
+   */
+  public void addTagged(byte[] record, long[] hashes, long[] tags) {
+    long place = pages.end();
+    synchronized (this) {
+      long[] indexed = hashes;
+      for (long tag : tags) {
+        if (!index.isInPageOf(place, tag)) {
+          indexed = Arrays.copyOf(indexed, indexed.length + 1);
+          indexed[indexed.length - 1] = tag;
+        }
+      }
+      index.add(place, indexed);
+      pages.add(record, indexed);
+    }
+    index.keepUp(place);
   }
 
   /** Null if the record was removed. */
@@ -60,9 +83,10 @@ public final class IndexedLog {
   }
 
   public synchronized void remove(long place) {
-
-    pages.remove(place);
-    index.removed(place);
+    index.load();
+    if (pages.remove(place)) {
+      index.pageDeleted(place);
+    }
   }
 
   /**
@@ -73,16 +97,45 @@ public final class IndexedLog {
     return index.find(hash, from, limit);
   }
 
+  /**
+   * In order, the first places of the first pages that may hold a record with any of these hashes
+   * or tags. They begin with the page of the given place. Only an empty result says that no more
+   * follow.
+   */
+  public long[] findPages(long[] hashes, long from, int limit) {
+    return Arrays.stream(hashes)
+        .flatMap(hash -> Arrays.stream(find(hash, from - shape.slot(from), limit)))
+        .sorted()
+        .limit(limit)
+        .map(place -> place - shape.slot(place))
+        .distinct()
+        .toArray();
+  }
+
+  public int pageSize() {
+    return shape.pageSize();
+  }
+
+  /** False only if no record has this hash. It takes no lock and reads nothing. */
+  public boolean mayHave(long hash) {
+    return index.mayHave(hash);
+  }
+
   /** The record with this hash that passes a test, which at most one may do. Null if none does. */
   public synchronized @Nullable Entry findOnly(long hash, Predicate<byte[]> test) {
     long known = neighbours.find(hash);
     Entry near = known == Neighbours.UNKNOWN ? null : newest(new long[] {known}, test);
-    return near != null ? near : findNewest(hash, test);
+    return near != null ? near : newest(index.find(hash, 0, Integer.MAX_VALUE), test);
   }
 
   /** The newest record with this hash that passes a test, or null. */
-  public synchronized @Nullable Entry findNewest(long hash, Predicate<byte[]> test) {
-    return newest(index.find(hash, 0, Integer.MAX_VALUE), test);
+  public @Nullable Entry findNewest(long hash, Predicate<byte[]> test) {
+    if (!mayHave(hash)) {
+      return null;
+    }
+    synchronized (this) {
+      return newest(index.find(hash, 0, Integer.MAX_VALUE), test);
+    }
   }
 
   private @Nullable Entry newest(long[] places, Predicate<byte[]> test) {
@@ -99,9 +152,9 @@ public final class IndexedLog {
   public synchronized List<Entry> read(long from, long to, int limit) {
     List<Entry> entries = new ArrayList<>();
     long end = Math.min(to, pages.end());
-    for (long place = index.skipEmpty(from);
+    for (long place = live.skipEmpty(from);
         place < end && entries.size() < limit;
-        place = index.skipEmpty(place + 1)) {
+        place = live.skipEmpty(place + 1)) {
       byte[] record = pages.get(place);
       if (record != null) {
         entries.add(new Entry(place, record));
@@ -113,6 +166,6 @@ public final class IndexedLog {
   /** Writes what is only in memory. */
   public synchronized void flush() {
     pages.flush();
-    index.flush();
+    live.flush();
   }
 }

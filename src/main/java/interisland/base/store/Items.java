@@ -18,6 +18,15 @@ final class Items {
     return items;
   }
 
+  /** A row of the items alone. */
+  static byte[] join(List<byte[]> items) {
+    int bytes = 0;
+    for (byte[] item : items) {
+      bytes += ByteWriter.varintBytes(item.length) + item.length;
+    }
+    return write(new ByteWriter(bytes), items);
+  }
+
   /** Ends a row with the items. */
   static byte[] write(ByteWriter out, List<byte[]> items) {
     items.forEach(out::sized);

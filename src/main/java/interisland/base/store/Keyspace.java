@@ -33,6 +33,12 @@ public enum Keyspace {
    */
   public static final int FILED = 128;
 
+  /**
+   * Filed tables from this number on are for values that are soon deleted. They have files of their
+   * own, so that no lasting value keeps their space from being freed.
+   */
+  public static final int FILED_BRIEFLY = 192;
+
   private final int code;
 
   Keyspace(int code) {
@@ -50,6 +56,10 @@ public enum Keyspace {
 
   static boolean isFiled(byte[] key) {
     return key.length >= TABLE_BYTES && key[0] >= 0 && (key[1] & 0xff) >= FILED;
+  }
+
+  static boolean isFiledBriefly(byte[] key) {
+    return isFiled(key) && (key[1] & 0xff) >= FILED_BRIEFLY;
   }
 
   /** A key's first two bytes, as one number. */

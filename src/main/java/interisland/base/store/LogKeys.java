@@ -5,9 +5,11 @@ import interisland.base.codec.ByteWriter;
 /**
  * The keys of one {@link IndexedLog}, which are part of the disk format. Rows that change are in
  * its table. Those that are written once are in the {@linkplain Keyspace#FILED filed} table of the
- * same number.
+ * same number, and the smaller runs of the index, which are soon merged, in the briefly filed one.
  */
 record LogKeys(byte[] prefix) {
+  private static final int BRIEF_TIERS = 2;
+
   /** The number of records ever added, and those after the last full page. */
   byte[] end() {
     return changing(0).toBytes();
@@ -18,7 +20,7 @@ record LogKeys(byte[] prefix) {
     return changing(1).u64(page).toBytes();
   }
 
-  /** Followed by a segment's number: how many of its records are left. */
+  /** Followed by a block's number: how many of its records are left. */
   ByteWriter live() {
     return changing(2);
   }
@@ -28,18 +30,13 @@ record LogKeys(byte[] prefix) {
     return changing(3).toBytes();
   }
 
-  /** Followed by a count: some index entries of the newest segment. */
-  ByteWriter newest() {
-    return changing(4);
-  }
-
   byte[] records(long page) {
-    return filed(0).u64(page).toBytes();
+    return filed(Keyspace.FILED, 0).u64(page).toBytes();
   }
 
   /** The start of all keys of one run of the index. */
   ByteWriter run(int tier, long run) {
-    return filed(1 + tier).u64(run);
+    return filed(tier < BRIEF_TIERS ? Keyspace.FILED_BRIEFLY : Keyspace.FILED, 1 + tier).u64(run);
   }
 
   byte[] bucket(int tier, long run, int bucket) {
@@ -54,9 +51,9 @@ record LogKeys(byte[] prefix) {
     return new ByteWriter().raw(prefix).u8(kind);
   }
 
-  private ByteWriter filed(int kind) {
+  private ByteWriter filed(int firstTable, int kind) {
     ByteWriter key = changing(kind);
-    key.array()[1] = (byte) (Keyspace.FILED + prefix[1]);
+    key.array()[1] = (byte) (firstTable + prefix[1]);
     return key;
   }
 }

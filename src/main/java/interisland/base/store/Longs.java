@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing list of numbers, and their stored form. */
 final class Longs {
-  private long[] values = {};
+  private static final long[] NONE = {};
+
+  private long[] values = NONE;
   private int size;
 
   static long[] read(byte @Nullable [] row) {
@@ -19,18 +21,14 @@ final class Longs {
     return values;
   }
 
-  static byte[] write(long[] values, int from, int to) {
-    byte[] row = new byte[(to - from) * Long.BYTES];
-    view(row).put(values, from, to - from);
+  static byte[] write(long[] values) {
+    byte[] row = new byte[values.length * Long.BYTES];
+    view(row).put(values);
     return row;
   }
 
   private static LongBuffer view(byte[] row) {
     return ByteBuffer.wrap(row).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
-  }
-
-  byte[] toBytes(int from, int to) {
-    return write(values, from, to);
   }
 
   void add(long value) {
@@ -46,10 +44,6 @@ final class Longs {
 
   int size() {
     return size;
-  }
-
-  void clear() {
-    size = 0;
   }
 
   long[] toArray() {

@@ -8,29 +8,32 @@ package interisland.base.store;
 final class Neighbours {
   static final long UNKNOWN = -1;
 
-  private static final int SLOTS = 1 << 14;
+  private static final int SLOT_BITS = 16;
+
+  /** A slot's number is the top of a hash, which leaves a slot this many bits for a place. */
+  private static final long PLACE_MASK = (1L << (IndexRun.PLACE_BITS + SLOT_BITS)) - 1;
 
   /**
-   * For each slot, the bits of a hash that the index keeps, and then its record's place plus one.
+   * For each slot, the other bits of a hash that the index keeps, and its record's place plus one.
    */
-  private long[] words = {};
+  private long[] slots = {};
 
   void note(long hash, long place) {
-    if (words.length == 0) {
-      words = new long[2 * SLOTS];
+    if (slots.length == 0) {
+      slots = new long[1 << SLOT_BITS];
     }
-    words[at(hash)] = hash >>> IndexRun.PLACE_BITS;
-    words[at(hash) + 1] = place + 1;
+    if (place < PLACE_MASK) {
+      slots[slot(hash)] = (hash << SLOT_BITS & ~PLACE_MASK) | (place + 1);
+    }
   }
 
   /** The place of a record that has or had this hash, or {@link #UNKNOWN}. */
   long find(long hash) {
-    return words.length > 0 && words[at(hash)] == hash >>> IndexRun.PLACE_BITS
-        ? words[at(hash) + 1] - 1
-        : UNKNOWN;
+    long word = slots.length == 0 ? 0 : slots[slot(hash)];
+    return ((word ^ hash << SLOT_BITS) & ~PLACE_MASK) == 0 ? (word & PLACE_MASK) - 1 : UNKNOWN;
   }
 
-  private static int at(long hash) {
-    return 2 * (int) ((hash >>> IndexRun.PLACE_BITS) % SLOTS);
+  private static int slot(long hash) {
+    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
   }
 }

@@ -1,85 +1,119 @@
 package interisland.base.store;
 
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongConsumer;
 
 /**
  * The index entries of the segment of an {@link IndexedLog} that is still being filled, in the form
- * of an {@link IndexRun}'s. They are stored as they come, and found by a hash table in memory. The
- * log's lock guards it.
+ * of an {@link IndexRun}'s. They are in memory alone, and the segment's pages can make them again.
+ * So the entries of a deleted page count for nothing. The log's lock guards all but {@link #last}.
  */
 final class NewestEntries {
-  private static final int ROW_ENTRIES = 128;
+  static final long NONE = -1;
 
-  final Longs entries = new Longs();
+  /** A hash table with chains. It counts entries from 1, and 0 ends a chain. */
+  private static final class Table {
+    final long[] entries;
+    final int[] before;
+    final AtomicIntegerArray lastOfSlot;
 
-  private final Store store;
-  private final LogKeys keys;
+    Table(int capacity) {
+      entries = new long[capacity + 1];
+      before = new int[capacity + 1];
+      lastOfSlot = new AtomicIntegerArray(capacity);
+    }
 
-  // These count entries from 1: the last of each slot, and the one before each entry in its slot.
-  private int[] last = new int[16];
-  private final Longs before = new Longs();
+    void set(int number, long entry) {
+      entries[number] = entry;
+      before[number] = lastOfSlot.get(slot(entry));
+      lastOfSlot.set(slot(entry), number);
+    }
 
-  private int saved;
+    int slot(long hash) {
+      return (int) (hash >>> IndexRun.PLACE_BITS) & (lastOfSlot.length() - 1);
+    }
+  }
 
-  NewestEntries(Store store, LogKeys keys) {
-    this.store = store;
-    this.keys = keys;
-    for (byte[] row;
-        entries.size() % ROW_ENTRIES == 0 && (row = store.get(key(entries.size()))) != null; ) {
-      for (long entry : Longs.read(row)) {
-        add(entry);
+  /** The place of the segment's first record. */
+  final long first;
+
+  private final LogShape shape;
+  private final BitSet deletedPages = new BitSet();
+  private volatile Table table = new Table(16);
+  private int size;
+
+  /** Reads the pages from the segment's first place on. */
+  NewestEntries(LogShape shape, LogPages pages, long first) {
+    this.shape = shape;
+    this.first = first;
+    for (long place = first; place < pages.end(); place += shape.pageSize()) {
+      LogPage page = pages.pageOf(place);
+      for (int slot = 0; page != null && slot < page.slots(); slot++) {
+        for (int i = 0; i < page.hashes(slot); i++) {
+          add(page.hash(slot, i), place + slot);
+        }
       }
     }
-    saved = entries.size();
   }
 
-  void add(long entry) {
-    entries.add(entry);
-    if (entries.size() > last.length) {
-      last = new int[2 * last.length];
-      before.clear();
+  void add(long hash, long place) {
+    if (size == table.lastOfSlot.length()) {
+      grow();
     }
-    while (before.size() < entries.size()) {
-      int slot = slot(entries.get(before.size()));
-      before.add(last[slot]);
-      last[slot] = before.size();
+    table.set(++size, (hash & ~IndexRun.PLACE_MASK) | (place - first));
+  }
+
+  private void grow() {
+    Table larger = new Table(2 * size);
+    long[] entries = table.entries;
+    for (int number = 1; number <= size; number++) {
+      larger.set(number, entries[number]);
+    }
+    table = larger;
+  }
+
+  void pageDeleted(long place) {
+    if (place >= first) {
+      deletedPages.set((int) shape.page(place - first));
     }
   }
 
-  /** The entries with this hash, newest first. */
+  /** The last place that was added with this hash, or {@link #NONE}. Its page may be deleted. */
+  long last(long hash) {
+    Table now = table;
+    for (int at = now.lastOfSlot.get(now.slot(hash)); at > 0; at = now.before[at]) {
+      if (IndexRun.matches(now.entries[at], hash)) {
+        return first + (now.entries[at] & IndexRun.PLACE_MASK);
+      }
+    }
+    return NONE;
+  }
+
+  /** The places with this hash, newest first. */
   Longs find(long hash) {
-    Longs found = new Longs();
-    for (int at = last[slot(hash)]; at > 0; at = (int) before.get(at - 1)) {
-      if (IndexRun.matches(entries.get(at - 1), hash)) {
-        found.add(entries.get(at - 1));
+    Table now = table;
+    Longs places = new Longs();
+    for (int at = now.lastOfSlot.get(now.slot(hash)); at > 0; at = now.before[at]) {
+      long entry = now.entries[at];
+      if (IndexRun.matches(entry, hash) && counts(entry)) {
+        places.add(first + (entry & IndexRun.PLACE_MASK));
       }
     }
-    return found;
+    return places;
   }
 
-  void flush() {
-    while (saved < entries.size()) {
-      int from = saved - saved % ROW_ENTRIES;
-      saved = Math.min(from + ROW_ENTRIES, entries.size());
-      store.put(key(from), entries.toBytes(from, saved));
+  /** Visits the entries, oldest first. */
+  void forEach(LongConsumer visitor) {
+    long[] entries = table.entries;
+    for (int number = 1; number <= size; number++) {
+      if (counts(entries[number])) {
+        visitor.accept(entries[number]);
+      }
     }
   }
 
-  void clear() {
-    for (int from = 0; from < saved; from += ROW_ENTRIES) {
-      store.delete(key(from));
-    }
-    saved = 0;
-    entries.clear();
-    before.clear();
-    Arrays.fill(last, 0);
-  }
-
-  private int slot(long hash) {
-    return (int) (hash >>> IndexRun.PLACE_BITS) & (last.length - 1);
-  }
-
-  private byte[] key(int firstEntry) {
-    return keys.newest().u32(firstEntry).toBytes();
+  private boolean counts(long entry) {
+    return !deletedPages.get((int) shape.page(entry & IndexRun.PLACE_MASK));
   }
 }

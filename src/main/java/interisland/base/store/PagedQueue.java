@@ -6,7 +6,9 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A first-in, first-out queue of small items, many to a row. Unlike a {@link StoredQueue} it must
@@ -14,7 +16,8 @@ import java.util.Objects;
  * store's writer owns it.
  */
 public final class PagedQueue {
-  private static final int PAGE_ITEMS = 32;
+  private static final int PAGE_ITEMS = 64;
+  private static final int MAX_UNSAVED_PAGES = 64;
 
   private final Store store;
   private final byte[] prefix;
@@ -24,6 +27,9 @@ public final class PagedQueue {
 
   /** The items after the last full page. They are stored with the queue's ends. */
   private List<byte[]> open = new ArrayList<>();
+
+  /** Full pages wait here for a flush, so that one which is taken before then is never written. */
+  private final Map<Long, List<byte[]>> unsaved = new TreeMap<>();
 
   private long lastRead = -1;
   private List<byte[]> lastReadItems = List.of();
@@ -53,8 +59,11 @@ public final class PagedQueue {
     changed = true;
     open.add(item);
     if (++tail % PAGE_ITEMS == 0) {
-      store.put(key(tail / PAGE_ITEMS - 1), Items.write(new ByteWriter(), open));
-      open.clear();
+      unsaved.put(tail / PAGE_ITEMS - 1, open);
+      open = new ArrayList<>(PAGE_ITEMS);
+      if (unsaved.size() > MAX_UNSAVED_PAGES) {
+        savePages();
+      }
     }
   }
 
@@ -69,7 +78,9 @@ public final class PagedQueue {
       return open;
     }
     if (page != lastRead) {
-      lastReadItems = Items.read(new ByteReader(requireNonNull(store.get(key(page)))));
+      List<byte[]> items = unsaved.get(page);
+      lastReadItems =
+          items != null ? items : Items.read(new ByteReader(requireNonNull(store.get(key(page)))));
       lastRead = page;
     }
     return lastReadItems;
@@ -78,7 +89,7 @@ public final class PagedQueue {
   public byte[] take() {
     byte[] item = get(0);
     changed = true;
-    if (++head % PAGE_ITEMS == 0) {
+    if (++head % PAGE_ITEMS == 0 && unsaved.remove(head / PAGE_ITEMS - 1) == null) {
       store.delete(key(head / PAGE_ITEMS - 1));
     }
     if (isEmpty()) {
@@ -100,16 +111,23 @@ public final class PagedQueue {
     tail = 0;
     lastRead = -1;
     open.clear();
+    unsaved.clear();
   }
 
   /** Writes what is only in memory. The rows are then the same however often it was called. */
   public void flush() {
+    savePages();
     if (changed && isEmpty()) {
       store.delete(prefix);
     } else if (changed) {
       store.put(prefix, Items.write(new ByteWriter().varint(head).varint(tail), open));
     }
     changed = false;
+  }
+
+  private void savePages() {
+    unsaved.forEach((page, items) -> store.put(key(page), Items.join(items)));
+    unsaved.clear();
   }
 
   private byte[] key(long page) {

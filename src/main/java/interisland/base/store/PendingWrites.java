@@ -2,6 +2,7 @@ package interisland.base.store;
 
 import interisland.base.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,11 @@ final class PendingWrites {
       return value;
     }
 
+    /** The first two bytes of the key. */
+    private int table() {
+      return (int) (high >>> (Long.SIZE - Short.SIZE));
+    }
+
     private int recentSlot() {
       return Math.floorMod(hash, RECENT_WRITES);
     }
@@ -92,6 +98,9 @@ final class PendingWrites {
   private Map<Write, Write> writes = new HashMap<>();
   private int bytes;
 
+  /** The tables of the pending writes. A scan of any other need not wait for them. */
+  private final BitSet tables = new BitSet();
+
   PendingWrites(RocksDB database, WriteOptions options) {
     this.database = database;
     this.options = options;
@@ -108,6 +117,7 @@ final class PendingWrites {
     }
     write.value = value;
     writes.put(write, write);
+    tables.set(write.table());
     bytes += key.length + (value == null ? 0 : value.length);
     if (writes.size() >= MAX_WRITES || bytes >= MAX_BYTES) {
       flush();
@@ -149,6 +159,10 @@ final class PendingWrites {
    * no read, and is reported by a later write or sync.
    */
   synchronized List<Write> flushOrList(byte[] from, byte[] to) {
+    int table = tables.nextSetBit(new Write(from).table());
+    if (table < 0 || table > new Write(to).table()) {
+      return List.of();
+    }
     try {
       flush();
       return List.of();
@@ -174,6 +188,7 @@ final class PendingWrites {
     remember(sorted);
     // A map that was once large would stay slow to go through.
     writes = HashMap.newHashMap(sorted.length);
+    tables.clear();
     bytes = 0;
   }
 

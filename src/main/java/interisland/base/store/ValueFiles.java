@@ -17,9 +17,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The numbered files in which a {@link FilingStore} keeps large values. A value is appended to the
- * newest, after its length and its checksum. A file that has been sealed never changes. The store's
- * lock guards the calls that write.
+ * The numbered files in which a {@link FilingStore} keeps large values. A value is appended to one
+ * of two that are open, by how long it is likely to last, after its length and its checksum. A file
+ * that has been sealed never changes. The store's lock guards the calls that write.
  */
 final class ValueFiles {
   static final int FILE_BYTES = 16 << 20;
@@ -28,13 +28,13 @@ final class ValueFiles {
   private static final Pattern NAME = Pattern.compile("values-(\\d{1,18})\\.blob");
 
   private final Path folder;
-  private long newest;
-  private @Nullable FileChannel open;
-  private long size;
+  private final Tail lasting = new Tail();
+  private final Tail brief = new Tail();
+  private long nextNumber;
 
   ValueFiles(Path folder) {
     this.folder = folder;
-    newest = numbers().stream().reduce(0L, Math::max) + 1;
+    nextNumber = numbers().stream().reduce(0L, Math::max) + 1;
   }
 
   static Path path(Path folder, long number) {
@@ -55,50 +55,20 @@ final class ValueFiles {
         .toList();
   }
 
-  FiledValue append(byte[] value) {
-    if (size >= FILE_BYTES) {
-      var _ = seal();
-    }
-    int checksum = FiledValue.checksum(value, 0, value.length);
-    ByteBuffer[] parts = {
-      ByteBuffer.allocate(HEADER_BYTES).putInt(value.length).putInt(checksum).flip(),
-      ByteBuffer.wrap(value)
-    };
-    try {
-      if (open == null) {
-        open = FileChannel.open(path(folder, newest), CREATE_NEW, WRITE);
-      }
-      open.position(size);
-      while (parts[0].hasRemaining() || parts[1].hasRemaining()) {
-        open.write(parts);
-      }
-    } catch (IOException e) {
-      throw unwritable(e);
-    }
-    size += HEADER_BYTES + value.length;
-    return new FiledValue(newest, size - value.length, value.length, checksum);
+  FiledValue append(byte[] value, boolean briefly) {
+    return (briefly ? brief : lasting).append(value);
   }
 
-  /** Ends the newest file. Returns a number below which no file will change or appear. */
+  /** Ends the open files. Returns a number below which no file will change or appear. */
   long seal() {
-    if (open != null) {
-      try {
-        // An append that failed may have left a part of its value.
-        open.truncate(size).close();
-      } catch (IOException e) {
-        throw unwritable(e);
-      }
-      open = null;
-      size = 0;
-      newest++;
-    }
-    return newest;
+    lasting.seal();
+    brief.seal();
+    return nextNumber;
   }
 
   void close() throws IOException {
-    if (open != null) {
-      open.close();
-    }
+    lasting.close();
+    brief.close();
   }
 
   /** Reads a sealed file's bytes, and throws {@link DamagedException} if a value is unsound. */
@@ -124,7 +94,58 @@ final class ValueFiles {
     return new DamagedException(file + " is damaged", new IOException("it fails its checksums"));
   }
 
-  private UnwritableException unwritable(IOException cause) {
-    return new UnwritableException(path(folder, newest) + ": " + cause.getMessage(), cause);
+  /** The file that one kind of values goes to. It is made for the first of them. */
+  private final class Tail {
+    private @Nullable FileChannel open;
+    private long number;
+    private long size;
+
+    FiledValue append(byte[] value) {
+      if (size >= FILE_BYTES) {
+        seal();
+      }
+      int checksum = FiledValue.checksum(value, 0, value.length);
+      ByteBuffer[] parts = {
+        ByteBuffer.allocate(HEADER_BYTES).putInt(value.length).putInt(checksum).flip(),
+        ByteBuffer.wrap(value)
+      };
+      try {
+        if (open == null) {
+          number = nextNumber++;
+          open = FileChannel.open(path(folder, number), CREATE_NEW, WRITE);
+        }
+        open.position(size);
+        while (parts[0].hasRemaining() || parts[1].hasRemaining()) {
+          open.write(parts);
+        }
+      } catch (IOException e) {
+        throw unwritable(e);
+      }
+      size += HEADER_BYTES + value.length;
+      return new FiledValue(number, size - value.length, value.length, checksum);
+    }
+
+    void seal() {
+      if (open != null) {
+        try {
+          // An append that failed may have left a part of its value.
+          open.truncate(size).close();
+        } catch (IOException e) {
+          throw unwritable(e);
+        }
+        open = null;
+        size = 0;
+      }
+    }
+
+    void close() throws IOException {
+      if (open != null) {
+        open.close();
+      }
+    }
+
+    private UnwritableException unwritable(IOException cause) {
+      return new UnwritableException(path(folder, number) + ": " + cause.getMessage(), cause);
+    }
   }
 }

@@ -430,7 +430,10 @@ public final class Partials implements StateModule<PartialCommand> {
     switch (command) {
       case PartialCommand.Ask ask -> asking.ask(ask.origin(), ask.maxBytes(), false);
       case PartialCommand.AskInBulk ask -> asking.ask(ask.origin(), ask.maxBytes(), true);
-      case PartialCommand.Release release -> asking.release(release.origin());
+      case PartialCommand.Release release -> {
+        asking.release(release.origin());
+        listeners.forEach(PartialListener::released);
+      }
       case PartialCommand.Prepare prepare -> asking.prepare(prepare.origin());
       case PartialCommand.Review review -> review(review);
       case PartialCommand.Answer answer ->

@@ -39,36 +39,59 @@ final class Misses {
   /** Gives the reply that is to come, or null if the caller's respondent has written it. */
   @Nullable CompletableFuture<byte[]> answer(
       Query query, InetAddress client, QueryProcessor caller) {
-    Host host = Host.of(client);
+    return refuses(query, Host.of(client), caller) ? null : admit(query, client, caller);
+  }
+
+  /** Whether the caller's respondent has written a refusal. If not, it must call {@link #admit}. */
+  boolean refuses(Query query, Host host, QueryProcessor caller) {
     long now = loop.nanos();
     if (!floods.admits(host, now)) {
       caller.noTicket(query, "this address misses too fast; ask again more slowly");
-      return null;
+      return true;
     }
     if (!waiting.hasRoom(host, now)) {
       caller.overloaded(query);
-      return null;
+      return true;
     }
+    return false;
+  }
+
+  /** As {@link #answer}, for a miss that was not refused. */
+  @Nullable CompletableFuture<byte[]> admit(
+      Query query, InetAddress client, QueryProcessor caller) {
     CompletableFuture<TicketIssuer.Pending> ticket =
         desk.issue(new Requester(client, null), query.name(), query.type(), false);
     if (ticket.state() == Future.State.SUCCESS && !ticket.resultNow().spent()) {
       caller.pending(query, ticket.resultNow());
       return null;
     }
-    return await(ticket, query.copy(), host);
+    return await(ticket, query.copy(), Host.of(client));
   }
 
   private CompletableFuture<byte[]> await(
       CompletableFuture<TicketIssuer.Pending> ticket, Query query, Host client) {
     waiting.began(client);
-    return ticket
-        .whenComplete((_, _) -> waiting.ended(client, loop.nanos()))
-        .thenCompose(
-            pending ->
-                pending.spent()
-                    ? lookAgain(query)
-                    : CompletableFuture.completedFuture(write(() -> late.pending(query, pending))))
-        .exceptionally(failure -> write(() -> late.failed(query, failure)));
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    var _ =
+        ticket.whenComplete(
+            (pending, failure) -> {
+              waiting.ended(client, loop.nanos());
+              if (failure != null) {
+                reply.complete(failure(query, failure));
+              } else if (pending.spent()) {
+                var _ =
+                    lookAgain(query)
+                        .exceptionally(cause -> failure(query, cause))
+                        .thenAccept(reply::complete);
+              } else {
+                reply.complete(write(() -> late.pending(query, pending)));
+              }
+            });
+    return reply;
+  }
+
+  private byte[] failure(Query query, Throwable cause) {
+    return write(() -> late.failed(query, cause));
   }
 
   private CompletableFuture<byte[]> lookAgain(Query query) {

@@ -12,6 +12,7 @@ import interisland.cluster.fence.FencePort;
 import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.fence.Rounds;
 import interisland.cluster.state.View;
+import interisland.ticket.Host;
 import interisland.zone.lookup.Query;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -217,8 +218,13 @@ final class UdpWorker {
 
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
   private void miss(DatagramBatch batch, int slot, Query query) {
+    Host host = new Host(batch.senderHigh(slot), batch.senderLow(slot));
+    if (answerer.misses.refuses(query, host, respondent)) {
+      reply(batch, slot);
+      return;
+    }
     UdpReplies replies = new UdpReplies(socket, batch.envelope(slot));
-    CompletableFuture<byte[]> reply = answerer.misses.answer(query, replies.client(), respondent);
+    CompletableFuture<byte[]> reply = answerer.misses.admit(query, replies.client(), respondent);
     if (reply == null) {
       reply(batch, slot);
     } else {

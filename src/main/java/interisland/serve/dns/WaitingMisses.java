@@ -1,8 +1,10 @@
 package interisland.serve.dns;
 
 import interisland.ticket.Host;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the misses that await their tickets, and has room for only as many as would get theirs in
@@ -19,39 +21,44 @@ final class WaitingMisses {
   /** It bounds the memory. */
   private static final int MOST = 16_384;
 
-  private final Map<Host, Integer> byAddress = new HashMap<>();
-  private int waiting;
-  private long stretch;
-  private int endedNow;
-  private int endedBefore;
+  // A lookup worker takes no lock that the ticket loop holds, or all its lookups could wait for it.
+  private final Map<Host, Integer> byAddress = new ConcurrentHashMap<>();
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final AtomicInteger endedNow = new AtomicInteger();
+  private final AtomicLong stretch = new AtomicLong();
+  private volatile int endedBefore;
 
   /** When the room is used up, only an address with less than an equal share may add a miss. */
-  synchronized boolean hasRoom(Host client, long nanos) {
+  boolean hasRoom(Host client, long nanos) {
     advance(nanos);
+    int all = waiting.get();
+    if (all < BURST) {
+      return true;
+    }
     int room = Math.max(BURST, endedBefore);
     int own = byAddress.getOrDefault(client, 0);
-    return own < BURST && waiting < MOST && (waiting < room || own < room / byAddress.size());
+    return own < BURST && all < MOST && (all < room || own < room / Math.max(1, byAddress.size()));
   }
 
-  synchronized void began(Host client) {
-    waiting++;
+  void began(Host client) {
+    waiting.incrementAndGet();
     byAddress.merge(client, 1, Integer::sum);
   }
 
-  synchronized void ended(Host client, long nanos) {
+  void ended(Host client, long nanos) {
     advance(nanos);
-    endedNow++;
-    waiting--;
+    endedNow.incrementAndGet();
+    waiting.decrementAndGet();
     byAddress.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
   }
 
   private void advance(long nanos) {
     long now = Math.floorDiv(nanos, WAIT_NANOS);
+    long last = stretch.get();
     // Another thread may have read its clock a moment later, and got here first.
-    if (now != stretch && now != stretch - 1) {
-      endedBefore = now == stretch + 1 ? endedNow : 0;
-      endedNow = 0;
-      stretch = now;
+    if (now != last && now != last - 1 && stretch.compareAndSet(last, now)) {
+      int ended = endedNow.getAndSet(0);
+      endedBefore = now == last + 1 ? ended : 0;
     }
   }
 }

@@ -5,25 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class IndexedLogTest {
   private static final LogKeys KEYS = new LogKeys(Keyspace.TICKET.key(18).toBytes());
 
-  /** So small that 65,536 records fill a run of the last tier. */
-  private static final int SEGMENT_BITS = 4;
+  /** So small that 8,192 records fill a run of the last tier. */
+  private static final LogShape SMALL = new LogShape(2, 3, 4);
+
+  static List<LogShape> shapes() {
+    return List.of(SMALL, new LogShape(3, 5, 7), LogShape.STORED);
+  }
 
   private static long hash(long key) {
     return new SplittableRandom(key).nextLong();
@@ -51,13 +59,13 @@ class IndexedLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {SEGMENT_BITS, 12})
-  void itAgreesWithAMapAndItsRowsDoNotDependOnReloads(int segmentBits) {
-    SplittableRandom random = new SplittableRandom(segmentBits);
+  @MethodSource("shapes")
+  void itAgreesWithAMapAndItsRowsDoNotDependOnReloads(LogShape shape) {
+    SplittableRandom random = new SplittableRandom(shape.segmentBits());
     Store steadyStore = new MemoryStore();
     Store store = new MemoryStore();
-    IndexedLog steady = new IndexedLog(steadyStore, KEYS, segmentBits);
-    IndexedLog log = new IndexedLog(store, KEYS, segmentBits);
+    IndexedLog steady = new IndexedLog(steadyStore, KEYS, shape);
+    IndexedLog log = new IndexedLog(store, KEYS, shape);
     NavigableMap<Long, Long> keys = new TreeMap<>();
     Map<Long, List<Long>> places = new HashMap<>();
     for (long place = 0; place < 90_000; place++) {
@@ -77,9 +85,13 @@ class IndexedLogTest {
       }
       if (random.nextInt(700) == 0) {
         log.flush();
-        log = new IndexedLog(store, KEYS, segmentBits);
+        log = new IndexedLog(store, KEYS, shape);
       }
       if (place % 20 == 0) {
+        long any = random.nextLong(1L << random.nextInt(6, 20));
+        assertThat(log.find(hash(any), 0, 99))
+            .as("whatever is cached")
+            .isEqualTo(steady.find(hash(any), 0, 99));
         assertThat(found(log, key)).isEqualTo(places.get(key));
       }
     }
@@ -98,7 +110,7 @@ class IndexedLogTest {
 
   @Test
   void aHashWithManyRecordsIsReadInPartsWithEachPlaceOnce() {
-    IndexedLog log = new IndexedLog(new MemoryStore(), KEYS, SEGMENT_BITS);
+    IndexedLog log = new IndexedLog(new MemoryStore(), KEYS, SMALL);
     for (int i = 0; i < 1000; i++) {
       log.add(record(1), hash(1), hash(1));
     }
@@ -108,11 +120,85 @@ class IndexedLogTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("shapes")
+  void aTagLeadsToThePagesOfItsRecordsAndToFewOthers(LogShape shape) {
+    SplittableRandom random = new SplittableRandom(5);
+    Store store = new MemoryStore();
+    IndexedLog log = new IndexedLog(store, KEYS, shape);
+    Set<Long> everTagged = new HashSet<>();
+    Set<Long> stillTagged = new HashSet<>();
+    for (long place = 0; place < 70_000; place++) {
+      boolean rare = place / 50 % 20 == 0 && random.nextBoolean();
+      log.addTagged(record(place), new long[] {hash(place)}, new long[] {hash(rare ? -1 : -2)});
+      boolean kept = random.nextBoolean();
+      if (!kept) {
+        log.remove(place);
+      }
+      if (rare) {
+        everTagged.add(place - shape.slot(place));
+      }
+      if (rare && kept) {
+        stillTagged.add(place - shape.slot(place));
+      }
+      if (random.nextInt(700) == 0) {
+        log.flush();
+        log = new IndexedLog(store, KEYS, shape);
+      }
+    }
+    List<Long> found = new ArrayList<>();
+    long[] tags = {hash(-1), hash(-3)};
+    for (long[] pages = log.findPages(tags, 0, 3); pages.length > 0; ) {
+      LongStream.of(pages).forEach(found::add);
+      pages = log.findPages(tags, found.getLast() + log.pageSize(), 3);
+    }
+    assertThat(found).isSorted().containsAll(stillTagged).isSubsetOf(everTagged);
+  }
+
+  @Test
+  void anotherThreadFindsEveryRecordWhileRunsAreWrittenAndMerged() {
+    IndexedLog log = new IndexedLog(new MemoryStore(), KEYS, SMALL);
+    int count = 100_000;
+    log.add(record(0), hash(0));
+    CompletableFuture<?> writer =
+        CompletableFuture.runAsync(
+            () -> LongStream.range(1, count).forEach(key -> log.add(record(key), hash(key))));
+    SplittableRandom random = new SplittableRandom(6);
+    while (!writer.isDone()) {
+      long key = Math.max(0, log.end() - 1 - random.nextLong(1L << random.nextInt(12)));
+      assertThat(log.findNewest(hash(key), found -> Arrays.equals(found, record(key)))).isNotNull();
+    }
+    writer.join();
+  }
+
+  @Test
+  void aSearchForAnAbsentHashDoesNotWaitForTheWriter() {
+    IndexedLog log = new IndexedLog(new MemoryStore(), KEYS, SMALL);
+    LongStream.range(0, 1000).forEach(key -> log.add(record(key), hash(key)));
+    assertThat(log.findNewest(hash(-1), _ -> true)).isNull();
+    synchronized (log) {
+      assertThat(CompletableFuture.supplyAsync(() -> log.findNewest(hash(-1), _ -> true) == null))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isEqualTo(true);
+    }
+  }
+
+  @Test
+  void aRecordThatWasReadAndRemovedHidesNoLaterOneOfItsHash() {
+    IndexedLog log = new IndexedLog(new MemoryStore(), KEYS, SMALL);
+    int segment = 1 << SMALL.segmentBits();
+    LongStream.range(0, segment).forEach(key -> log.add(record(key), hash(key)));
+    LongStream.range(0, segment).forEach(log::remove);
+    LongStream.range(0, 16L * segment).forEach(key -> log.add(record(key), hash(key)));
+
+    assertThat(found(log, 3)).containsExactly(segment + 3L);
+  }
+
   @Test
   void recordsShareRowsWhichGoWithTheLastOfThem() {
     Store store = new MemoryStore();
     IndexedLog log = new IndexedLog(store, KEYS.prefix());
-    int count = 10 << 12;
+    int count = 10 << 15;
     for (int i = 0; i < count; i++) {
       log.add(record(i), hash(i));
     }

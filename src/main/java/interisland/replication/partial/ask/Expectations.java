@@ -35,6 +35,8 @@ public final class Expectations {
     }
   }
 
+  private final SentForecasts sent = new SentForecasts();
+
   /** The last forecast for a new name, by its level. */
   private final AtomicReferenceArray<@Nullable Shared> shared =
       new AtomicReferenceArray<>(Turn.LEVELS);
@@ -85,7 +87,11 @@ public final class Expectations {
     if (sentAt == 0) {
       return ofUnsent(island, queue, level, now);
     }
-    OptionalLong time = back(island, queue, sentAt, now);
+    OptionalLong time =
+        queue == null || queue.names() < SHORT_QUEUE
+            ? OptionalLong.empty()
+            : sent.back(transport.routes(), replica.island(), island, queue, sentAt, now);
+    time = time.isPresent() ? time : back(island, queue, sentAt, now);
     // A reply that is overdue was lost or held up, and its repair takes a round trip.
     return Expectation.of(time.orElse(0) >= now - LOOK_MS ? time : back(island, queue, now, now));
   }

@@ -21,7 +21,12 @@ final class Forecast {
    *
    * @param since the mission time before which none of them was requested
    */
-  record Queue(long names, long since, double requestBytes, double replyBytes) {}
+  record Queue(long names, long since, double requestBytes, double replyBytes) {
+    /** A queue like this one, of another length. */
+    Queue of(long length) {
+      return new Queue(length, since, requestBytes, replyBytes);
+    }
+  }
 
   private Forecast() {}
 

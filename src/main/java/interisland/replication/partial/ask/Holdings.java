@@ -81,13 +81,15 @@ public final class Holdings {
     return value == null ? null : Holding.of(new Page.Row(key, value));
   }
 
-  public void put(HeldName held, String origin, long now) {
+  /** Returns whether the name is simply held, with no step taken to let go of it. */
+  public boolean put(HeldName held, String origin, long now) {
     Holding before = get(held);
     if (before == null) {
       count.add(1);
     }
     Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;
     store.put(key(held), new Holding(held, now, origin, stage).value());
+    return stage == Stage.HELD;
   }
 
   void setStage(Holding holding, Stage stage) {

@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outstanding {
   /** 128 bits of a name's salted SHA-256, which no other name shares. The first word is not 0. */
-  record Key(long high, long low) {}
+  record Key(long high, long low) {
+    static Key of(byte[] digest) {
+      ByteBuffer words = ByteBuffer.wrap(digest);
+      return new Key(words.getLong() | 1, words.getLong());
+    }
+  }
 
   /** A name's place in the log, whether a row amends it, and its request. */
   record Kept(long place, boolean amended, Origin.Wanted wanted) {}
@@ -36,7 +41,12 @@ public final class Outstanding {
   private final byte[] salt;
   private final IndexedLog log;
   private final MessageDigest digest = Sha256.newDigest();
-  private RecentRequests recent = new RecentRequests();
+
+  /** The name that the state loop last hashed, since it mostly changes what it has just read. */
+  private @Nullable Name lastName;
+
+  private Key lastKey = new Key(0, 0);
+  private volatile RecentRequests recent = new RecentRequests();
 
   /** The origin must have its row in {@link PartialTable#ORIGINS}. */
   public Outstanding(Store store, String origin) {
@@ -52,9 +62,15 @@ public final class Outstanding {
     return kept == null ? null : kept.wanted;
   }
 
-  /** The same for any thread. */
-  synchronized Origin.@Nullable Wanted peek(Name name) {
-    Kept kept = find(name, key(name), store::peek);
+  /** The same for any thread. It seldom needs the lock, which the state loop may hold for long. */
+  Origin.@Nullable Wanted peek(Name name) {
+    Key key = Key.of(Sha256.of(salt, name.wire()));
+    Kept kept = recent.find(key);
+    if (kept == null && log.mayHave(key.high)) {
+      synchronized (this) {
+        kept = find(name, key, store::peek);
+      }
+    }
     return kept == null ? null : kept.wanted;
   }
 
@@ -75,21 +91,22 @@ public final class Outstanding {
   /** The same, but the name goes to the end of the log. */
   synchronized void moveToEnd(Name name, Origin.Wanted wanted) {
     Key key = key(name);
-    remove(name, key);
+    Kept before = requireNonNull(find(name, key, store::probe));
     append(name, key, wanted.toBytes());
+    discard(before);
   }
 
   synchronized void remove(Name name) {
-    remove(name, key(name));
+    Key key = key(name);
+    discard(requireNonNull(find(name, key, store::probe)));
+    recent.forget(key);
   }
 
-  private void remove(Name name, Key key) {
-    Kept kept = requireNonNull(find(name, key, store::probe));
+  private void discard(Kept kept) {
     log.remove(kept.place);
     if (kept.amended) {
       store.delete(amendment(kept.place));
     }
-    recent.forget(key);
   }
 
   /** The place after that of every name. */
@@ -132,7 +149,7 @@ public final class Outstanding {
       return kept;
     }
     IndexedLog.Entry entry =
-        log.findOnly(key.high, record -> Name.fromWire(record, 0).equals(name));
+        log.findOnly(key.high, record -> Arrays.mismatch(record, name.wire()) == name.length());
     if (entry != null) {
       kept = kept(name, entry.place(), entry.record(), rows);
       recent.note(key, kept);
@@ -149,9 +166,12 @@ public final class Outstanding {
   }
 
   private Key key(Name name) {
-    digest.update(salt);
-    ByteBuffer hash = ByteBuffer.wrap(digest.digest(name.wire()));
-    return new Key(hash.getLong() | 1, hash.getLong());
+    if (!name.equals(lastName)) {
+      digest.update(salt);
+      lastKey = Key.of(digest.digest(name.wire()));
+      lastName = name;
+    }
+    return lastKey;
   }
 
   private byte[] amendment(long place) {

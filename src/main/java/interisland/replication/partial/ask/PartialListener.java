@@ -8,4 +8,7 @@ public interface PartialListener {
 
   /** Anything at or below this name may have changed. */
   void zoneChanged(Name apex);
+
+  /** A command has taken in many replies, and has nothing more to do. */
+  default void released() {}
 }

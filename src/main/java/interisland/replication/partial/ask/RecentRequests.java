@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cache of the {@link Outstanding} names that were lately used, in one array of at most 12 MiB.
- * It may forget any name at any time. Its owner's lock guards it.
+ * It may forget any name at any time. Any thread may call.
  */
 final class RecentRequests {
   private static final int MAX_SLOTS = 1 << 18;
@@ -21,7 +21,7 @@ final class RecentRequests {
   private long[] words = new long[WAYS * WORDS];
   private int evictions;
 
-  Outstanding.@Nullable Kept find(Outstanding.Key key) {
+  synchronized Outstanding.@Nullable Kept find(Outstanding.Key key) {
     int at = slot(key.high(), key.low());
     if (!holds(at, key.high(), key.low())) {
       return null;
@@ -34,7 +34,7 @@ final class RecentRequests {
     return new Outstanding.Kept(words[at + PLACE], (rest & 2) != 0, wanted);
   }
 
-  void note(Outstanding.Key key, Outstanding.Kept kept) {
+  synchronized void note(Outstanding.Key key, Outstanding.Kept kept) {
     int at = slot(key.high(), key.low());
     boolean evicts = words[at] != 0 && !holds(at, key.high(), key.low());
     Origin.Wanted wanted = kept.wanted();
@@ -51,7 +51,7 @@ final class RecentRequests {
     }
   }
 
-  void forget(Outstanding.Key key) {
+  synchronized void forget(Outstanding.Key key) {
     int at = slot(key.high(), key.low());
     if (holds(at, key.high(), key.low())) {
       words[at] = 0;

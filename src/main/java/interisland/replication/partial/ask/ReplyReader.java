@@ -471,12 +471,12 @@ final class ReplyReader {
     if (item.verdict() == null) {
       holdings.remove(held);
     } else if (added || item.asked()) {
-      holdings.put(held, origin.island, replica.elapsed());
-    }
-    if (item.verdict() != null) {
-      if (item.asked()) {
+      boolean settled = holdings.put(held, origin.island, replica.elapsed());
+      if (item.asked() && !settled) {
         expiry.fetched(held);
       }
+    }
+    if (item.verdict() != null) {
       Name target = ReplyWriter.target(item);
       if (target != null) {
         expiry.useTarget(target);
