@@ -4,9 +4,13 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.replication.partial.wire.ReplySection;
 import interisland.ticket.Island;
 import interisland.zone.Claim;
+import interisland.zone.Verdict;
 import interisland.zone.lookup.Answer;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,52 @@ class ConfirmationsTest {
     assertThat(mars.isAnswered(ticket)).isTrue();
     assertThat(mars.partials.lookUp(CHILD, Type.DS).records()).hasSize(1);
     assertThat(mars.partials.requestsSent()).isEqualTo(before + 1);
+  }
+
+  /** Adds records until the child's verdict in this zone has just under this size. */
+  private void swell(String apex, int type, int verdictBytes) {
+    for (int number = 0; ; number++) {
+      Verdict verdict = earth.zone(apex).verdict(CHILD);
+      int room = verdictBytes - ReplySection.encode(Name.of(apex), CHILD, verdict).length - 8;
+      if (room < 8) {
+        return;
+      }
+      byte[] data = ByteBuffer.allocate(Math.min(60_000, room)).putInt(number << 16).array();
+      earth.edit(apex, List.of(), List.of(new Rr(CHILD, type, 60, data)));
+    }
+  }
+
+  /** Both zones are held whole, and the parent's copy has yet to get the delegation. */
+  private String confirmAHugeApex(int parentBytes, int childBytes) {
+    earth.create("earth.");
+    earth.create("child.earth.");
+    swell("child.earth.", Type.NULL, childBytes);
+    mars.copy(earth, "earth.");
+    mars.copy(earth, "child.earth.");
+    earth.edit("earth.", CUT[0]);
+    swell("earth.", Type.DS, parentBytes);
+    String ticket = confirmDs(mars);
+    world.settle();
+    return ticket;
+  }
+
+  @Test
+  void oneHalfOfAReplyThatIsTooLongForOneMessageConfirmsNothing() {
+    String ticket = confirmAHugeApex(512 << 10, 512 << 10);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    mars.copy(earth, "earth.");
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.lookUp(CHILD, Type.DS).records()).isNotEmpty();
+    assertThat(mars.partials.requestsSent()).isOne();
+  }
+
+  @Test
+  void norDoesOneZonesAnswerIfTheOthersIsTooLargeToSend() {
+    String ticket = confirmAHugeApex(600 << 10, 0);
+    assertThat(mars.replica.await(mars.counter.ticket(ticket)).slips().getFirst().homeless())
+        .isTrue();
   }
 
   @ParameterizedTest

@@ -163,7 +163,9 @@ public final class Origin {
   void voidLateReplies(Name name) {
     Wanted wanted = wanted(name);
     if (wanted != null && wanted.sentAt != 0) {
-      outstanding.amend(name, wanted.sent(Math.max(wanted.sentAt + 1, replica.time())));
+      long sentAt = Math.max(wanted.sentAt + 1, replica.time());
+      outstanding.amend(
+          name, new Wanted(sentAt, wanted.turn, wanted.waiters, wanted.number, wanted.twoAnswers));
     }
   }
 

@@ -200,7 +200,7 @@ final class ReplyReader {
     long aheadMs = Math.max(0, reply.time() - confirmedAt);
     noteAhead(origin, aheadMs);
     reply.extras().findings().forEach(finding -> recovery.take(origin, finding));
-    reply.answeredTwice().forEach(origin::expectTwoAnswers);
+    reply.extras().paired().forEach(origin::expectTwoAnswers);
     Zones zones = replica.zones().snapshot();
     for (ReplySection section : reply.sections()) {
       Zone zone = zones.get(section.apex());

@@ -572,6 +572,17 @@ public final class ReplyWriter {
       NameSubscriber to,
       List<Finding> findings,
       boolean heartbeat) {
+    sendPart(reply, transport, to, findings, reply.answeredTwice(), heartbeat);
+  }
+
+  /** The findings and the paired names are those of the whole reply, and go with its first part. */
+  private static void sendPart(
+      Reply reply,
+      Transport transport,
+      NameSubscriber to,
+      List<Finding> findings,
+      List<Name> paired,
+      boolean heartbeat) {
     RequestCounts written = to.written;
     // A heartbeat asks again, in case the awaited reply was discarded.
     boolean wantsReceipt = written.awaited == 0 ? to.hasBacklog() : heartbeat;
@@ -583,7 +594,7 @@ public final class ReplyWriter {
             && findings.isEmpty();
     Reply.Extras more =
         new Reply.Extras(
-            written.previous, wantsReceipt, pulse, findings, transport.echo(to.island));
+            written.previous, wantsReceipt, pulse, findings, paired, transport.echo(to.island));
     long next = written.replies + (pulse ? 0 : 1);
     byte[] message =
         new Reply(
@@ -623,13 +634,14 @@ public final class ReplyWriter {
                   whole.apex(), false, items.subList(half, items.size()), whole.end()));
     }
     int half = parts.size() / 2;
-    send(
+    sendPart(
         new Reply(reply.epoch(), reply.time(), false, parts.subList(0, half), List.of()),
         transport,
         to,
         findings,
+        paired,
         false);
-    send(
+    sendPart(
         new Reply(
             reply.epoch(),
             reply.time(),
@@ -638,6 +650,7 @@ public final class ReplyWriter {
             reply.homeless()),
         transport,
         to,
+        List.of(),
         List.of(),
         heartbeat);
   }

@@ -33,6 +33,7 @@ public record Reply(
   private static final int WANTS_RECEIPT = 1;
   private static final int HAS_FINDINGS = 2;
   private static final int PULSE = 4;
+  private static final int HAS_PAIRS = 8;
 
   /**
    * What ties a reply to the one before it, and to the asker's questions.
@@ -42,9 +43,16 @@ public record Reply(
    * @param pulse whether it is only a heartbeat, and may be lost. It has the number of the reply
    *     before it, and the next names that one too
    * @param findings they take effect before the sections
+   * @param paired the names that get two answers, of which only the second ends the wait. Either
+   *     may be in a later message, if a reply was too long for one
    */
   public record Extras(
-      long previous, boolean wantsReceipt, boolean pulse, List<Finding> findings, Echo echo) {
+      long previous,
+      boolean wantsReceipt,
+      boolean pulse,
+      List<Finding> findings,
+      List<Name> paired,
+      Echo echo) {
     static Extras read(ByteReader in) {
       long previous = Integer.toUnsignedLong(in.u32());
       int flags = in.u8();
@@ -55,6 +63,7 @@ public record Reply(
           (flags & HAS_FINDINGS) == 0
               ? List.of()
               : ReplySection.readList(in, () -> Finding.read(in)),
+          (flags & HAS_PAIRS) == 0 ? List.of() : readNames(in),
           Echo.read(in));
     }
 
@@ -63,10 +72,14 @@ public record Reply(
           .u8(
               (wantsReceipt ? WANTS_RECEIPT : 0)
                   | (pulse ? PULSE : 0)
-                  | (findings.isEmpty() ? 0 : HAS_FINDINGS));
+                  | (findings.isEmpty() ? 0 : HAS_FINDINGS)
+                  | (paired.isEmpty() ? 0 : HAS_PAIRS));
       if (!findings.isEmpty()) {
         out.varint(findings.size());
         findings.forEach(finding -> finding.write(out));
+      }
+      if (!paired.isEmpty()) {
+        writeNames(out, paired);
       }
       echo.write(out);
     }
@@ -83,7 +96,7 @@ public record Reply(
         homeless,
         0,
         0,
-        new Extras(0, false, false, List.of(), Echo.NONE));
+        new Extras(0, false, false, List.of(), List.of(), Echo.NONE));
   }
 
   public static Reply read(byte[] message) {
@@ -93,7 +106,7 @@ public record Reply(
         in.varint(),
         in.u8() != 0,
         ReplySection.readAll(in),
-        ReplySection.readList(in, () -> Name.fromWire(in.sized())),
+        readNames(in),
         in.varint(),
         in.varint(),
         Extras.read(in));
@@ -104,11 +117,12 @@ public record Reply(
     return Math.max(1, ReplySection.digest(Sha256.of(message)) >>> Integer.SIZE);
   }
 
-  /** The names whose requests are answered by two zones. */
+  /** The names whose requests two zones answer, or one answers and the other refuses. */
   public List<Name> answeredTwice() {
     List<Name> twice = new ArrayList<>();
     Map<Name, Name> answeredBy = new HashMap<>();
-    for (ReplySection section : sections.size() > 1 ? sections : List.<ReplySection>of()) {
+    for (ReplySection section :
+        sections.size() + homeless.size() > 1 ? sections : List.<ReplySection>of()) {
       for (ReplySection.Item item : section.items()) {
         Name other = item.asked() ? answeredBy.put(item.name(), section.apex()) : null;
         if (other != null && !other.equals(section.apex())) {
@@ -116,6 +130,7 @@ public record Reply(
         }
       }
     }
+    homeless.stream().filter(answeredBy::containsKey).forEach(twice::add);
     return twice;
   }
 
@@ -127,10 +142,18 @@ public record Reply(
     ByteWriter out = new ByteWriter().varint(epoch).varint(time).u8(current ? 1 : 0);
 
     ReplySection.writeAll(out, sections);
-    out.varint(homeless.size());
-    homeless.forEach(name -> out.sized(name.wire()));
+    writeNames(out, homeless);
     out.varint(number).varint(late);
     extras.write(out);
     return out.toBytes();
+  }
+
+  private static List<Name> readNames(ByteReader in) {
+    return ReplySection.readList(in, () -> Name.fromWire(in.sized()));
+  }
+
+  private static void writeNames(ByteWriter out, List<Name> names) {
+    out.varint(names.size());
+    names.forEach(name -> out.sized(name.wire()));
   }
 }
