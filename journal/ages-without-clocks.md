@@ -63,7 +63,24 @@ The simulation's invariant allowed 30 s. It now allows 1 s, for the commit by wh
 That found a fourth hole, in seeds 237 and 562 of 600: elapsed time *can* run fast. A restarted gateway counts on from the last report, so it lags, and the count leaps when a peer's takes over. Both seeds dated a heartbeat 2 s of real time too late.
 `Stopwatch` now leaves out each leap of elapsed time that mission time did not share. A stalled commit looks the same, and makes ages read too high by its length for a round trip.
 That alone mended neither seed. We had taken a leap and a step for independent, but a step makes every gateway report, which is just when a lagging leader catches up. So a command carries its process's own count, which no report moves.
-Counting only within one process would be exact, but a change of leader in a blackout would then lose days. What remains needs a change of leader and a forward step of the clocks between the same two messages, and is the smaller of the two.
+That left a change of leader and a forward step of the clocks between the same two messages. `ClockTest` now produces it: a heartbeat was dated 423 s after its link was cut, which is 7 s of real time.
+
+## One timer at a time
+
+Each of those mends compared two counts, and trusted that both would not be wrong at once. The rule now compares none. A leader takes the stopwatch by a log entry, and starts its own timer only when that entry has been applied.
+Each of its commands carries the entry's position and the time since. A count under any other position is ignored, so a deposed leader's late command adds nothing.
+
+We had rejected counting within one process, since a change of leader in a blackout would lose days. That was wrong: it holds only if the count moves when it is read. It moves with every command, and a leader reports its clock every 10 s.
+
+| option | why it lost, on reading |
+|---|---|
+| Across a change of leader, count only what elapsed and mission time agree on | A leap and a step of equal size pass, and an outage on machines with no battery makes them equal. |
+| A random number for each process, and no entry | The new leader's first command may have been proposed before the old one's last, so some time is counted twice. |
+| A lasting offset for each process | Going back to an earlier leader gives back the time that was lost, which is a leap. |
+
+A packet that a deposed leader logs stops the stopwatch, or the holder's next command would add time from before it came. The leader takes it again within 100 ms.
+
+The rule costs one entry for each election, and about 7 bytes on a leader's command. Each election makes ages read up to 10 s too high for a round trip.
 
 ## What it costs
 

@@ -19,6 +19,7 @@ import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.lookup.Answer;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -426,6 +427,42 @@ class ClockTest {
     world.run(2000);
     assertThat(tharsis.gateway().fence().latest().zones().confirmedAt("earth"))
         .isBetween(left - (long) (4000 * world.speed), left);
+  }
+
+  /** A restarted gateway's elapsed time lags, and the next leader's makes up for that at once. */
+  @Test
+  void norDoesOneThatChangesItsLeaderAsItsClocksStepForward() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    Site earth = world.site("earth");
+    Machine restarted = earth.leader().orElseThrow();
+    set(world, List.of(restarted), 0, true);
+    while (!earth.leader().equals(Optional.of(restarted))) {
+      deposeLeader(world, earth);
+    }
+    world.run(30_000);
+
+    world.space.cutOff("tharsis", true);
+    world.run(5000);
+    earth.leader().orElseThrow().kill();
+    earth.machines().forEach(machine -> machine.clockErrorMs = World.HOUR);
+    world.run(5000);
+    world.space.cutOff("earth", true);
+    long left = world.now();
+    world.skip(20 * World.HOUR);
+    world.space.cutOff("tharsis", false);
+    world.run(60_000);
+
+    assertThat(first(world, "tharsis").gateway().fence().latest().zones().confirmedAt("earth"))
+        .isBetween(left - (long) (15_000 * world.speed), left);
+  }
+
+  private static void deposeLeader(World world, Site site) {
+    Machine old = site.leader().orElseThrow();
+    old.pause();
+    world.run(3000);
+    old.resume();
+    world.run(2000);
   }
 
   private static void waitUnplannedAtARelay(int hoursAhead) {

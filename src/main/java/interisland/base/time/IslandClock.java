@@ -86,6 +86,11 @@ public final class IslandClock implements MissionClock {
   }
 
   @Override
+  public long machineElapsed() {
+    return machine.elapsed();
+  }
+
+  @Override
   public long ownElapsed() {
     Anchor known = anchor;
     return known == null ? elapsed() : machine.elapsed() + known.lead;

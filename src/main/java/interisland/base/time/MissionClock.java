@@ -26,6 +26,11 @@ public interface MissionClock {
     return (long) ((double) real * speed());
   }
 
+  /** This machine's own timer, which nothing but passing time moves. */
+  default long machineElapsed() {
+    return elapsed();
+  }
+
   /** The elapsed time by this process's own count, which no peer's later count moves. */
   default long ownElapsed() {
     return elapsed();

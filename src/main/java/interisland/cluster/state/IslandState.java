@@ -2,6 +2,7 @@ package interisland.cluster.state;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.codec.MalformedException;
@@ -22,7 +23,6 @@ import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,8 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private final List<Runnable> reloads = new ArrayList<>();
   private final Quarantine quarantine;
   private final Doze doze;
-  private final Timekeeper timekeeper = new Timekeeper(this);
+  private final Stopwatch stopwatch = new Stopwatch(this);
+  private final Timekeeper timekeeper = new Timekeeper(this, stopwatch);
   private volatile long epoch;
   private long position;
   private long time;
@@ -92,6 +93,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     quarantine = new Quarantine(node.loop()::nanos);
     this.view = new View(0, List.of(), zones.snapshot());
     add(timekeeper);
+    keep(stopwatch::flush, stopwatch::reload);
   }
 
   public Timekeeper timekeeper() {
@@ -183,11 +185,8 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private byte[] encode(Command<?> command) {
     for (StateModule<?> subject : subjects) {
       if (subject.commands().isInstance(command)) {
-        return new ByteWriter()
-            .u8(subject.keyspace().code())
-            .u64(clock().ownElapsed())
-            .raw(Cbor.encode(command))
-            .toBytes();
+        ByteWriter head = new ByteWriter().u8(subject.keyspace().code()).u64(clock().ownElapsed());
+        return stopwatch.write(head).raw(Cbor.encode(command)).toBytes();
       }
     }
     throw new IllegalArgumentException("no subject takes " + command.getClass());
@@ -195,10 +194,13 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   @Override
   public Object apply(long entry, long missionTime, byte[] command) {
-    begin(entry, missionTime, ByteBuffer.wrap(command).getLong(1));
+    ByteReader head = new ByteReader(command);
+    head.skip(1);
+    begin(entry, missionTime, head.u64());
+    stopwatch.count(head);
     for (StateModule<?> subject : subjects) {
       if (subject.keyspace().code() == command[0]) {
-        return apply(subject, command);
+        return apply(subject, command, head.position());
       }
     }
     throw new MalformedException(
@@ -211,8 +213,8 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     time = missionTime;
   }
 
-  private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes) {
-    C command = Cbor.decode(bytes, 1 + Long.BYTES, subject.commands());
+  private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes, int from) {
+    C command = Cbor.decode(bytes, from, subject.commands());
     quarantine.applying(position, command.getClass());
     doze.stir();
     return subject.apply(command);
@@ -391,6 +393,18 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   @Override
   public long preciseElapsed() {
     return timekeeper.refine(proposedAt);
+  }
+
+  @Override
+  public long stopwatch() {
+    requireOwner.run();
+    return stopwatch.read();
+  }
+
+  @Override
+  public long beginWait() {
+    requireOwner.run();
+    return stopwatch.beginWait();
   }
 
   @Override

@@ -36,6 +36,15 @@ public interface StateContext {
    */
   long preciseElapsed();
 
+  /**
+   * A count of milliseconds that never runs fast, as of this command or before. It leaves out the
+   * time that the island has no leader, and a few seconds before that.
+   */
+  long stopwatch();
+
+  /** A reading of the {@link #stopwatch} to which later ones add only time after this command. */
+  long beginWait();
+
   /** The mission time by which clocks that agree may differ. */
   long toleranceMs();
 

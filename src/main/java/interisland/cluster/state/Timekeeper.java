@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * moves, and the leader reports the time that has passed. The state loop owns it.
  */
 public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
-  /** The commands. Each gives the offset that is then agreed. */
+  /** The commands. Each about the clocks gives the offset that is then agreed. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface ClockCommand extends Command<Long> {}
 
@@ -45,6 +45,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /** An operator's word that the clocks of the majority are right. */
   public record Accept() implements ClockCommand {}
 
+  /** A leader's claim to the {@link Stopwatch}. It gives its own position in the log. */
+  record TakeStopwatch() implements ClockCommand {}
+
   private static final AlarmKind ALARM = AlarmKind.WRONG_CLOCK;
   private static final byte[] KEY = Keyspace.CLOCK.key(0).toBytes();
   private static final byte[] TOLERANCE = Keyspace.CLOCK.key(4).toBytes();
@@ -64,6 +67,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   private record Own(String node, IslandClock clock) {}
 
   private final IslandState state;
+  private final Stopwatch stopwatch;
   private final AtomicReference<AgreedTime.@Nullable Reading> inFlight = new AtomicReference<>();
   private final ClockPoll poll = new ClockPoll();
   private volatile @Nullable AgreedTime agreed;
@@ -80,7 +84,8 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /** The steps that set right a clock which began slow. It is null until the clock has agreed. */
   private @Nullable Long correction;
 
-  Timekeeper(IslandState state) {
+  Timekeeper(IslandState state, Stopwatch stopwatch) {
+    this.stopwatch = stopwatch;
     this.state = state;
   }
 
@@ -263,16 +268,28 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   }
 
   @Override
+  public void lead() {
+    stopwatch.lead();
+  }
+
+  @Override
   public Object apply(ClockCommand command) {
     AgreedTime known = agreed;
-    AgreedTime next =
-        switch (command) {
-          case WithReading report ->
+    return switch (command) {
+      case TakeStopwatch _ -> stopwatch.take();
+      case WithReading report ->
+          agree(
+              command,
               (known == null ? AgreedTime.from(report.reading().elapsed()) : known)
-                  .after(report.reading(), voters());
-          case FirstReport report -> known == null ? begin(report) : known;
-          case Accept _ -> known == null ? AgreedTime.from(state.time()) : known.accepted(voters());
-        };
+                  .after(report.reading(), voters()));
+      case FirstReport report -> agree(command, known == null ? begin(report) : known);
+      case Accept _ ->
+          agree(command, known == null ? AgreedTime.from(state.time()) : known.accepted(voters()));
+    };
+  }
+
+  private long agree(ClockCommand command, @Nullable AgreedTime next) {
+    AgreedTime known = agreed;
     if (next == null) {
       return 0L;
     }

@@ -366,7 +366,6 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   @Override
   public void setBack(SetBack step) {
-    Stopwatch.setBack(replica, step.byMs());
     for (PeerStreams them : List.copyOf(correspondents.all())) {
       correspondents.change(them.island).timeliness.setBack(step.byMs());
     }

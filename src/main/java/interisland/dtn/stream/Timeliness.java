@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Works out how early another island's messages can have been written. Its elapsed time never runs
  * fast, so a message is no earlier than the arrival of a packet of ours plus the elapsed time
  * since. The bound is too early by whatever that packet waited unplanned, and by any time that the
- * whole island was down. So the best one is kept, until a later round trip betters it.
+ * island had no leader. So the best one is kept, until a later round trip betters it.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -52,7 +52,7 @@ final class Timeliness {
   }
 
   void heard(long theirTime, StateContext replica) {
-    heard = new Pair(theirTime, Stopwatch.read(replica));
+    heard = new Pair(theirTime, replica.beginWait());
   }
 
   /** Both islands are being founded now, and elapsed time begins as mission time. */
@@ -61,7 +61,7 @@ final class Timeliness {
   }
 
   Echo echo(StateContext replica) {
-    long now = Stopwatch.read(replica);
+    long now = replica.stopwatch();
     return heard == null
         ? new Echo(now, 0, 0)
         : new Echo(now, heard.time, Math.max(0, now - heard.elapsed));
