@@ -10,7 +10,7 @@ import interisland.dns.Name;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
-import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Outlines;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +59,7 @@ public final class BatchingIssuer implements TicketIssuer {
 
   // The ticket loop owns these.
   private final Turns<Host, Miss> turns = new Turns<>(MAX_UNFOLDED_PER_ADDRESS);
+  private final Outlines outlines = new Outlines();
   private final Repeats repeats;
   private final LogIssuer log;
   private final Gathering gathering;
@@ -301,7 +302,7 @@ public final class BatchingIssuer implements TicketIssuer {
     Question question = miss.application().question();
     Zones zones = views.latest().zones();
     long now = replica.clock().now();
-    Answer answer = Lookup.answer(zones, question.name(), question.type(), now);
+    Answer answer = outlines.of(zones, question.name(), question.type(), now);
     return question.isMissedBy(answer, replica.island())
         ? tickets.partials.expectedAt(
             zones,

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What is counted for each address and inbox. A sweep forgets those that have not changed since the
@@ -17,6 +18,7 @@ final class Counts {
   static final long SWEEP_PAUSE_MS = Duration.ofDays(180).toMillis();
 
   private static final int SLICE = 256;
+  private static final int SETTLED_AT_ONCE = 2048;
   private static final byte[] SWEEP = TicketTable.SWEEP.key().toBytes();
   private static final byte[] FIRST = TicketTable.ISSUED.key().toBytes();
   private static final byte[] END = Store.after(TicketTable.INBOX_SIZES.key().toBytes());
@@ -94,12 +96,23 @@ final class Counts {
     store.delete(SWEEP);
   }
 
+  void flush() {
+    tables().forEach(Tallies::flush);
+  }
+
+  private Stream<Tallies> tables() {
+    return Stream.of(issued, inboxSizes, answeredToSecrets);
+  }
+
   boolean isSweepDue(long elapsed) {
     return elapsed - sweptAt > SWEEP_PAUSE_MS;
   }
 
   /** The predicate says whether an inbox still holds an answer. The first call starts the clock. */
   void sweepSlice(long elapsed, Predicate<byte[]> holdsAnswer) {
+    if (sweptAt != 0 && !tables().allMatch(table -> table.settle(SETTLED_AT_ONCE))) {
+      return;
+    }
     Page page = sweptAt == 0 ? new Page(List.of(), null) : Page.read(store, cursor, END, SLICE);
     for (Page.Row row : page.rows()) {
       byte[] owner = Arrays.copyOfRange(row.key(), FIRST.length, row.key().length);

@@ -39,6 +39,7 @@ final class JournalFiles {
   private final Disk disk;
   private final Path folder;
   private final Path markPath;
+  private final List<Path> paths;
 
   private boolean prepared;
   private int file;
@@ -61,6 +62,7 @@ final class JournalFiles {
     this.disk = disk;
     folder = SideJournal.folder(disk);
     markPath = SideJournal.mark(disk);
+    paths = List.of(disk.root().resolve(name(0)), disk.root().resolve(name(1)));
     JournalScan scan = JournalScan.of(disk);
     if (scan.loss().isPresent()) {
       throw new MalformedException(scan.loss().get());
@@ -172,7 +174,7 @@ final class JournalFiles {
   }
 
   private Path path(int which) {
-    return disk.root().resolve(name(which));
+    return paths.get(which);
   }
 
   static int checksum(ByteBuffer bytes) {

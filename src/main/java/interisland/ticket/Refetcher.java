@@ -70,7 +70,7 @@ final class Refetcher {
 
   private void look(Ticket ticket, boolean pinned) {
     Question question = ticket.question();
-    Answer answer = partials.lookUp(question.name(), question.type());
+    Answer answer = partials.outline(question.name(), question.type());
     Name name = answer.last();
     int bit = bit(name);
     if (answer.status() != Answer.Status.MISS

@@ -123,7 +123,7 @@ final class Resolution {
   }
 
   private Fate decide(Question question, Wake wake) {
-    Answer answer = partials.lookUp(question.name(), question.type());
+    Answer answer = partials.outline(question.name(), question.type());
     if (question.isMissedBy(answer, replica.island())) {
       boolean missing = answer.status() == Answer.Status.MISS;
       Arrival arrival = answer.last().equals(wake.name()) ? wake.arrival() : Arrival.OTHER;

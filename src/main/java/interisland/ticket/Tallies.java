@@ -6,22 +6,30 @@ import interisland.base.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table of counts that only rise, by address or inbox. Every change is written through, and
- * clears the mark of an idle count, which is one more byte. The state loop owns it.
+ * One table of counts that only rise, by address or inbox. A change waits among the {@link
+ * RecentCounts}. Writing it to its row clears the mark of an idle count, which is one more byte.
+ * The state loop owns it.
  */
 final class Tallies {
   private final Store store;
   private final TicketTable table;
   private final CountCache cache;
+  private final RecentCounts recent;
 
   Tallies(Store store, TicketTable table, long salt) {
     this.store = store;
     this.table = table;
     cache = new CountCache(salt);
+    byte[] prefix = TicketTable.RECENT_COUNTS.key().raw(table.key().toBytes()).toBytes();
+    recent = new RecentCounts(store, prefix, this::write);
+  }
+
+  void flush() {
+    recent.flush();
   }
 
   long get(byte[] owner) {
-    long count = cache.get(owner);
+    long count = remembered(owner);
     if (count == CountCache.UNKNOWN) {
       count = count(store.probe(key(owner)));
       cache.put(owner, count);
@@ -31,8 +39,13 @@ final class Tallies {
 
   /** The same for any thread. */
   long peek(byte[] owner) {
-    long count = cache.get(owner);
+    long count = remembered(owner);
     return count == CountCache.UNKNOWN ? count(store.peek(key(owner))) : count;
+  }
+
+  private long remembered(byte[] owner) {
+    long count = recent.get(owner);
+    return count == CountCache.UNKNOWN ? cache.get(owner) : count;
   }
 
   private static long count(byte @Nullable [] value) {
@@ -42,9 +55,21 @@ final class Tallies {
   /** Returns the new count. */
   long addOne(byte[] owner) {
     long count = get(owner) + 1;
+    recent.add(owner, count);
+    return count;
+  }
+
+  private void write(byte[] owner, long count) {
     store.put(key(owner), new ByteWriter().varint(count).toBytes());
     cache.put(owner, count);
-    return count;
+  }
+
+  /**
+   * Writes up to so many changes to their rows. Returns whether all are, which the calls below
+   * need.
+   */
+  boolean settle(int most) {
+    return recent.settle(most);
   }
 
   /** Whether the count is marked, or there is none. */

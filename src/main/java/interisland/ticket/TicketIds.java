@@ -41,6 +41,7 @@ final class TicketIds {
   private final byte[] founding;
   private final Set<ByteBuffer> secrets = new HashSet<>();
   private final NavigableMap<Long, Key> keysByFirstNumber = new TreeMap<>();
+  private final ByteWriter text = new ByteWriter();
   private final MessageDigest digest = Sha256.newDigest();
 
   TicketIds(Store store, byte[] founding) {
@@ -127,14 +128,16 @@ final class TicketIds {
    * for a collision, and too long to be matched with a given one even by those who have the key.
    */
   byte[] fingerprint(TicketRequest application) {
-    ByteWriter text = new ByteWriter().raw(founding).sized(application.inbox());
-    return Arrays.copyOf(digest.digest(application.question().write(text).toBytes()), INDEX_BYTES);
+    text.clear();
+    application.question().write(text.raw(founding).sized(application.inbox()));
+    digest.update(text.array(), 0, text.size());
+    return Arrays.copyOf(digest.digest(), INDEX_BYTES);
   }
 
   /** A hash for an index. It is keyed, so that no host can fill one bucket with its names. */
-  long hash(byte[] text) {
+  long hash(byte[] bytes) {
     digest.update(founding);
-    return ByteBuffer.wrap(digest.digest(text)).getLong();
+    return ByteBuffer.wrap(digest.digest(bytes)).getLong();
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // each message is one block, which stands for one ticket

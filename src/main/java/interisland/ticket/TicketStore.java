@@ -103,6 +103,7 @@ final class TicketStore {
   void flush() {
     waiting.flush();
     answered.flush();
+    counts.flush();
   }
 
   /** Any block stands for something, so only a stored ticket with this ID proves it real. */

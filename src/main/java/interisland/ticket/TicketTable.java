@@ -38,7 +38,9 @@ enum TicketTable {
   /** The same for whole subtrees. */
   ZONE_WAKES(21),
   /** How far the first of each kind of {@link Wakes} has got. */
-  WAKING(22);
+  WAKING(22),
+  /** For each table of counts, a queue of its {@link RecentCounts}. */
+  RECENT_COUNTS(23);
 
   private final int code;
 

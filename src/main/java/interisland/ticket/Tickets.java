@@ -348,7 +348,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       byte[] fingerprint = ticketStore().ids.fingerprint(application);
       if (ticketStore().latest(application, fingerprint) == null) {
         Question question = application.question();
-        add(application, fingerprint, false, partials.lookUp(question.name(), question.type()));
+        add(application, fingerprint, false, partials.outline(question.name(), question.type()));
       }
     }
     return List.of();
@@ -364,7 +364,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private Issued issue(TicketRequest application, boolean diskNearlyFull) {
     TicketStore ticketStore = ticketStore();
     Question question = application.question();
-    Answer answer = partials.lookUp(question.name(), question.type());
+    Answer answer = partials.outline(question.name(), question.type());
     // The miss was seen in an earlier view, and its reply may have come since.
     boolean missed = question.isMissedBy(answer, replica.island());
     byte[] fingerprint = ticketStore.ids.fingerprint(application);
@@ -443,7 +443,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private void hasten(String id) {
     Ticket ticket = ticketStore().find(id);
     if (ticket != null && !ticket.answered()) {
-      Answer answer = partials.lookUp(ticket.question().name(), ticket.question().type());
+      Answer answer = partials.outline(ticket.question().name(), ticket.question().type());
       if (!ticket.question().isMissedBy(answer, replica.island())) {
         partials.pin(answer);
         loaded().resolution.answer(ticket, false);
@@ -452,7 +452,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   }
 
   private void refetch(Name name, int type) {
-    Answer answer = partials.lookUp(name, type);
+    Answer answer = partials.outline(name, type);
     if (answer.status() == Answer.Status.MISS) {
       partials.want(answer.last(), type, false);
     }

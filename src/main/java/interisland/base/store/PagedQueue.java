@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A first-in, first-out queue of small items, many to a row. Unlike a {@link StoredQueue} it must
@@ -71,6 +72,20 @@ public final class PagedQueue {
   public byte[] get(long index) {
     long number = head + Objects.checkIndex(index, size());
     return page(number / PAGE_ITEMS).get((int) (number % PAGE_ITEMS));
+  }
+
+  /**
+   * Visits the items of a queue that has not changed since this object was made. Any thread may
+   * call. It may pass over some if the store has been replaced.
+   */
+  public void forEachStored(Consumer<byte[]> visitor) {
+    for (long page = head / PAGE_ITEMS; page <= tail / PAGE_ITEMS; page++) {
+      byte[] row = page == tail / PAGE_ITEMS ? Items.join(open) : store.get(key(page));
+      List<byte[]> items = row == null ? List.of() : Items.read(new ByteReader(row));
+      for (long slot = Math.max(0, head - page * PAGE_ITEMS); slot < items.size(); slot++) {
+        visitor.accept(items.get((int) slot));
+      }
+    }
   }
 
   private List<byte[]> page(long page) {

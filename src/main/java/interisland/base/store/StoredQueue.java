@@ -24,6 +24,9 @@ public final class StoredQueue {
   private long head;
   private long tail;
 
+  /** The size of the item that was last read. A scan for a few large ones would save nothing. */
+  private int lastBytes;
+
   /** No other table's key may start with the prefix. */
   public StoredQueue(Store store, byte[] prefix) {
     this.store = store;
@@ -51,7 +54,7 @@ public final class StoredQueue {
 
   /** The oldest item, of a queue that has one. */
   public byte[] first() {
-    if (ahead.isEmpty() && size() >= AHEAD_ITEMS) {
+    if (ahead.isEmpty() && size() >= AHEAD_ITEMS && lastBytes < AHEAD_BYTES / 8) {
       int[] room = {AHEAD_BYTES};
       store.scan(
           key(head),
@@ -62,9 +65,11 @@ public final class StoredQueue {
             return room[0] > 0;
           });
     }
-    return ahead.isEmpty()
-        ? requireNonNull(store.get(key(head)), "the queue is empty")
-        : ahead.element();
+    if (ahead.isEmpty()) {
+      ahead.add(requireNonNull(store.get(key(head)), "the queue is empty"));
+    }
+    lastBytes = ahead.element().length;
+    return ahead.element();
   }
 
   /** The item that has this many before it. */

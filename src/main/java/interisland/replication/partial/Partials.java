@@ -40,6 +40,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Outlines;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class Partials implements StateModule<PartialCommand> {
   private final Answering answering;
   private final LeaderTask marking;
   private final LeaderTask following;
+  private final Outlines outlines = new Outlines();
   private final Usage usage = new Usage();
   private final List<PartialListener> listeners = new ArrayList<>();
   private NameResolver resolver = (_, _, _) -> true;
@@ -249,6 +251,11 @@ public final class Partials implements StateModule<PartialCommand> {
   /** Looks a name up as every member of the island does, for a command. */
   public Answer lookUp(Name name, int type) {
     return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
+  }
+
+  /** The same without the records. */
+  public Answer outline(Name name, int type) {
+    return outlines.of(replica.zones().snapshot(), name, type, replica.time());
   }
 
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */

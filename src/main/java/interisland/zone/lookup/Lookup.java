@@ -38,14 +38,24 @@ public final class Lookup {
     List<Rr> authority = new ArrayList<>();
     walk.answers(into(records, sized));
     walk.authority(into(authority, sized));
+    return new Answer(
+        status,
+        records,
+        authority,
+        sources(walk, zones),
+        walk.chain(),
+        walk.endZone(),
+        walk.uncut());
+  }
+
+  static List<Answer.Source> sources(Walk walk, Zones zones) {
     List<Answer.Source> sources = new ArrayList<>();
     for (Zone zone : walk.zonesRead()) {
       int serial = Serials.of(Walk.soa(zone));
       long ageMs = walk.ageMs(zones, zone);
       sources.add(new Answer.Source(zone, serial, zone.info().isStaleAt(ageMs), ageMs));
     }
-    return new Answer(
-        status, records, authority, sources, walk.chain(), walk.endZone(), walk.uncut());
+    return sources;
   }
 
   private static RecordSink into(List<Rr> records, IntConsumer sized) {

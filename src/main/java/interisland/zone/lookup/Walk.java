@@ -217,6 +217,10 @@ final class Walk {
     return links[count - 1];
   }
 
+  boolean followedAlias() {
+    return count > 1;
+  }
+
   List<Name> chain() {
     return Arrays.stream(links, 0, count).map(ChainStep::toName).toList();
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,6 +106,43 @@ class FilingStoreTest {
     }
     store.reclaim();
     assertThat(valueFiles(working)).isEmpty();
+  }
+
+  @Test
+  void lastingValuesPinNoBriefOnes() {
+    for (int number = 0; number < 100; number++) {
+      store.put(filed(number), value(20_000));
+      store.put(key(Keyspace.FILED_BRIEFLY, number), value(20_000));
+    }
+    store.deletePrefix(Keyspace.LEDGER.key(Keyspace.FILED_BRIEFLY).toBytes());
+    save();
+    assertThat(valueFiles(working)).singleElement().matches(file -> size(file) < 2_010_000);
+  }
+
+  @Test
+  void aFileThatWasReadIsClosedWhenItIsDeletedAndWithTheStore() throws IOException {
+    for (byte[] key : List.of(filed(0), key(Keyspace.FILED_BRIEFLY, 0))) {
+      store.put(key, value(100));
+      assertThat(store.get(key)).hasSize(100);
+    }
+    store.delete(filed(0));
+    save();
+    assertThat(openValueFiles()).isEqualTo(1);
+    store.close();
+    assertThat(openValueFiles()).isZero();
+  }
+
+  private int openValueFiles() throws IOException {
+    int open = 0;
+    for (Path descriptor : Folders.list(Path.of("/proc/self/fd"))) {
+      try {
+        String file = Files.readSymbolicLink(descriptor).toString();
+        open += file.startsWith(working.toRealPath() + "/values-") ? 1 : 0;
+      } catch (NoSuchFileException _) {
+        // It has been closed since the listing.
+      }
+    }
+    return open;
   }
 
   @Test

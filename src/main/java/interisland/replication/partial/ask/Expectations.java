@@ -2,14 +2,12 @@ package interisland.replication.partial.ask;
 
 import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
-import interisland.replication.partial.wire.Turn;
 import interisland.zone.Claim;
 import interisland.zone.lookup.Expectation;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Tells when a name will come, by the plan, its place in the queue and the link's silence. */
@@ -22,25 +20,7 @@ public final class Expectations {
   /** An island is silent once an answer is this late, and a tenth of its round trip. */
   private static final long SILENCE_MS = 10_000;
 
-  /** For so long, new names that are about equally far back in a queue share one forecast. */
-  private static final long SHARED_MS = 250;
-
-  private static final int SHARED_QUEUE_DIVISOR = 32;
-
-  private record Shared(String island, long names, long madeAt, Expectation expectation) {
-    boolean suits(String itsIsland, long itsNames, long now) {
-      return island.equals(itsIsland)
-          && Math.abs(now - madeAt) < SHARED_MS
-          && Math.abs(itsNames - names) < names / SHARED_QUEUE_DIVISOR;
-    }
-  }
-
-  private final SentForecasts sent = new SentForecasts();
-
-  /** The last forecast for a new name, by its level. */
-  private final AtomicReferenceArray<@Nullable Shared> shared =
-      new AtomicReferenceArray<>(Turn.LEVELS);
-
+  private final SharedForecasts forecasts;
   private final StateContext replica;
   private final Transport transport;
   private volatile Set<String> silent = Set.of();
@@ -48,6 +28,7 @@ public final class Expectations {
   public Expectations(StateContext replica, Transport transport) {
     this.replica = replica;
     this.transport = transport;
+    forecasts = new SharedForecasts(replica.island());
   }
 
   /** On the state loop, notes which of these origins are silent. */
@@ -84,33 +65,17 @@ public final class Expectations {
       return Expectation.SILENT;
     }
     Forecast.Queue queue = origin == null ? null : origin.backlog.before(level, number, more, now);
-    if (sentAt == 0) {
-      return ofUnsent(island, queue, level, now);
-    }
-    OptionalLong time =
-        queue == null || queue.names() < SHORT_QUEUE
-            ? OptionalLong.empty()
-            : sent.back(transport.routes(), replica.island(), island, queue, sentAt, now);
-    time = time.isPresent() ? time : back(island, queue, sentAt, now);
+    OptionalLong time = back(island, queue, sentAt, now);
     // A reply that is overdue was lost or held up, and its repair takes a round trip.
-    return Expectation.of(time.orElse(0) >= now - LOOK_MS ? time : back(island, queue, now, now));
+    boolean overdue = sentAt != 0 && time.orElse(0) < now - LOOK_MS;
+    return Expectation.of(overdue ? back(island, queue, 0, now) : time);
   }
 
-  private Expectation ofUnsent(String island, Forecast.@Nullable Queue queue, int level, long now) {
-    long names = queue == null ? 0 : queue.names();
-    Shared last = shared.get(level);
-    if (last == null || !last.suits(island, names, now)) {
-      last = new Shared(island, names, now, Expectation.of(back(island, queue, now, now)));
-      shared.set(level, last);
-    }
-    return last.expectation;
-  }
-
-  private OptionalLong back(String island, Forecast.@Nullable Queue queue, long from, long now) {
+  private OptionalLong back(String island, Forecast.@Nullable Queue queue, long sentAt, long now) {
     OptionalLong behind =
         queue == null || queue.names() < SHORT_QUEUE
             ? OptionalLong.empty()
-            : Forecast.back(transport.routes(), replica.island(), island, queue, from, now);
-    return behind.isPresent() ? behind : transport.roundTrip(island, from);
+            : forecasts.back(transport.routes(), island, queue, sentAt, now);
+    return behind.isPresent() ? behind : transport.roundTrip(island, sentAt == 0 ? now : sentAt);
   }
 }

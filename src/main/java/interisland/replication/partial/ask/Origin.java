@@ -50,7 +50,7 @@ public final class Origin {
     }
 
     byte[] toBytes() {
-      ByteWriter out = new ByteWriter().varint(sentAt);
+      ByteWriter out = new ByteWriter(16).varint(sentAt);
       if (waiters > 0) {
         out.u8(turn.level()).u8(turn.weight()).varint(waiters).varint(number);
       }

@@ -34,6 +34,27 @@ class ForecastTest {
   }
 
   @Test
+  void sharedForecastsAreNearToExactOnesAlsoWhereAWindowEnds() {
+    link("mars", "earth", OPENS, OPENS + 100_000, 8_000_000, LIGHT / 10);
+    link("mars", "earth", 2 * OPENS, 9 * OPENS, 8_000_000, LIGHT / 10);
+    Routes routes = new Routes(contacts);
+    SharedForecasts shared = new SharedForecasts("mars");
+    for (long names = 16, now = 5; names < 5_000_000; names += names / 100 + 1, now += 7) {
+      for (long sentAt : new long[] {0, 5}) {
+        long from = sentAt == 0 ? now : sentAt;
+        long least =
+            Forecast.back(routes, "mars", "earth", QUEUE.of(names - names / 32), from, now)
+                .orElseThrow();
+        long exact =
+            Forecast.back(routes, "mars", "earth", QUEUE.of(names), from, now).orElseThrow();
+        assertThat(shared.back(routes, "earth", QUEUE.of(names), sentAt, now).orElseThrow())
+            .isBetween(least - 1000, exact + 1000);
+      }
+    }
+    assertThat(shared.back(new Routes(List.of()), "earth", QUEUE, 5, 8000)).isEmpty();
+  }
+
+  @Test
   void whatAWindowCannotCarryWaitsForTheNext() {
     link("mars", "earth", OPENS, OPENS + 100_000, 8_000_000, 0);
     link("mars", "earth", 2 * OPENS, 3 * OPENS, 8_000_000, 0);
