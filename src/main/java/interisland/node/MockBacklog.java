@@ -15,9 +15,10 @@ import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
-import interisland.zone.delta.DeltaCodec;
+import interisland.zone.delta.Series;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
 import interisland.zone.journal.StoredLedger;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
@@ -85,18 +86,20 @@ final class MockBacklog {
     Arrays.setAll(batch, _ -> new Query());
     tables.setClaims(List.of(new Claim(apex, origin, true)));
     startAgain();
-    while (!names.isEmpty() && segments.size() < SEGMENTS) {
-      segments.add(nextSegment());
+    Series series = new Series();
+    while (!names.isEmpty() && segments.size() < SEGMENTS && series.isOpen()) {
+      segments.add(series.encode(nextSegment(), true));
     }
   }
 
   /** Applies all the changes to a fresh copy of the sample, and returns the head after them. */
   Head drain() {
     startAgain();
+    Series series = new Series();
     for (byte[] segment : segments) {
       Zones before = tables.snapshot();
       Draft draft = ledger.draft(apex);
-      draft.applyEncoded(DeltaCodec.open(segment), TRANSACTIONS_A_SEGMENT);
+      draft.applyEncoded(series.open(segment), TRANSACTIONS_A_SEGMENT);
       ledger.commit(draft);
       // A zone that is behind its origin has an age of its own.
       tables.setInfo(apex, info(0));
@@ -139,7 +142,7 @@ final class MockBacklog {
     return requireNonNull(tables.snapshot().get(apex)).head();
   }
 
-  private byte[] nextSegment() {
+  private List<Step> nextSegment() {
     long sequence = head().sequence();
     Draft draft = ledger.draft(apex);
     for (int i = 0; i < TRANSACTIONS_A_SEGMENT; i++) {
@@ -153,7 +156,7 @@ final class MockBacklog {
       draft.apply(new Delta(Serials.with(draft.soa(), Serials.of(draft.soa()) + 1), deletes, adds));
     }
     ledger.commit(draft);
-    return DeltaCodec.encode(ledger.history(apex, sequence, Integer.MAX_VALUE));
+    return ledger.history(apex, sequence, Integer.MAX_VALUE);
   }
 
   private void change(Name owner, List<Rr> held, List<Rr> deletes, List<Rr> adds) {

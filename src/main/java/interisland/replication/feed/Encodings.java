@@ -37,7 +37,8 @@ final class Encodings {
   void encode(Feed feed, Pipeline.Plan plan, Consumer<Encoded> taker) {
     // A reload replaces the feed, and a message is signed with the key of its time.
     int signingKey = context.directory().keyring().keyIds(context.island());
-    Object basis = plan.basis();
+    Instalment instalment = plan.instalment();
+    Object basis = instalment == null || instalment.standsAlone() ? plan.basis() : null;
     List<Object> key =
         basis == null ? List.of(plan) : List.of(feed.identity, signingKey, basis, plan.moves());
     Encoded known = done.get(key);

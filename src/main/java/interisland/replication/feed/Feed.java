@@ -240,6 +240,7 @@ final class Feed {
   /** See {@link Carryover}. */
   final StoredMap<Carryover.Heads> carriedHeads;
 
+  final Lessons lessons;
   final Seals seals;
   final Copies copies;
   final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
@@ -268,6 +269,7 @@ final class Feed {
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
     carriedHeads =
         new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
+    lessons = new Lessons(context.store(), origin);
     seals = new Seals(store, origin);
     copies = new Copies(store, origin, seals);
     wanted = new Choice(state.wanted);
@@ -461,6 +463,7 @@ final class Feed {
     state.messagesComplete = new long[2];
     state.messagesApplied = new long[2];
     copies.dropAllStaged();
+    lessons.drop();
   }
 
   /**

@@ -84,6 +84,7 @@ public sealed interface FeedCommand extends Command<Boolean> {
    * The leader's: posts a message, if the session is still where it was planned from.
    *
    * @param beatAt the {@link Feed.State#beatAt} of its heartbeat, if it has one
+   * @param marks null unless it has transactions
    */
   record Send(
       String origin,
@@ -94,10 +95,11 @@ public sealed interface FeedCommand extends Command<Boolean> {
       SessionStream lane,
       List<Move> moves,
       @Nullable Moment beatAt,
+      @Nullable Marks marks,
       byte[] message)
       implements FeedCommand {
     Send with(byte[] other) {
-      return new Send(origin, to, generation, listFrom, listTo, lane, moves, beatAt, other);
+      return new Send(origin, to, generation, listFrom, listTo, lane, moves, beatAt, marks, other);
     }
   }
 
@@ -106,6 +108,10 @@ public sealed interface FeedCommand extends Command<Boolean> {
 
   /** The leader's: posts a message to other subscribers too, by generation, if it fits them all. */
   record SendAlike(Send send, SortedMap<String, Long> others) implements FeedCommand {}
+
+  /** Checksums of the series that an {@link Instalment} needs, and that it leaves. 0 is none. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Marks(int before, int after) {}
 
   /** What a message does to one cursor. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -12,7 +12,6 @@ import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Zone;
-import interisland.zone.delta.DeltaCodec;
 import interisland.zone.delta.ScriptReader;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
@@ -126,6 +125,7 @@ final class FeedReceiver {
 
   /** A piece is unsigned. Nothing shows it until the last step's seal has been checked. */
   private void piece(Feed feed, FeedMessage.Piece piece) {
+    ScriptReader encoded = feed.lessons.open(piece.encoded());
     Zone zone = feed.held(piece.id());
     if (zone == null) {
       throw new MalformedException("a piece of a transaction names a zone that is not held");
@@ -136,13 +136,13 @@ final class FeedReceiver {
       throw new MalformedException("a piece of a transaction does not follow the last");
     }
     context.transport().spend(Transport.WORK_A_COMMAND);
-    draft.applyEncodedPiece(DeltaCodec.open(piece.encoded()));
+    draft.applyEncodedPiece(encoded);
     ledger.stage(draft);
   }
 
   private void segment(Feed feed, FeedMessage.Segment segment, Function<Name, Draft> drafting) {
     Map<Long, Draft> drafts = new HashMap<>();
-    ScriptReader encoded = DeltaCodec.open(segment.encoded());
+    ScriptReader encoded = feed.lessons.open(segment.encoded());
     for (FeedMessage.Run run : FeedMessage.items(segment.groups()).toList()) {
       Zone zone = feed.held(run.id());
       if (zone == null || run.transactions() == 0 || drafts.containsKey(run.id())) {

@@ -16,7 +16,6 @@ import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
-import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
@@ -167,6 +166,10 @@ final class FeedSender {
       }
       read.clear();
       for (Alike alike : messages.values()) {
+        Instalment instalment = alike.plan().instalment();
+        if (instalment != null) {
+          instalment.join(feed, alike.subscribers(), alike.plan().moves().getFirst());
+        }
         alike.subscribers().stream()
             .gather(Gatherers.windowFixed(MAX_ALIKE))
             .forEach(
@@ -304,8 +307,9 @@ final class FeedSender {
               new Reading(id, spot, (int) room),
               reading -> stretch(feed, zone, id, spot, reading.room()));
       long bytes = stretch.weight();
-      boolean alone =
-          stretch.steps().getFirst().pieces() > 0 || subscriber.state.apart.contains(id);
+      boolean apart = subscriber.state.apart.contains(id);
+      boolean alone = stretch.steps().getFirst().pieces() > 0 || apart;
+      boolean toHead = stretch.steps().getLast().sequence() == zone.head().sequence();
       if ((alone || bytes > room) && !stretches.isEmpty()) {
         pipeline.nextZone = id;
         break;
@@ -313,16 +317,16 @@ final class FeedSender {
       int piecesLeft = stretch.steps().getFirst().pieces() - spot.piece();
       if (piecesLeft > 0) {
         if (pipeline.pieceTurns.take(id, piecesLeft)) {
-          return piece(feed, zone, id, spot);
+          return piece(feed, zone, id, spot, apart);
         }
         continue;
       }
       if (alone) {
-        return write(feed, List.of(stretch));
+        return write(feed, List.of(stretch), !toHead, apart);
       }
       stretches.add(stretch);
       room -= bytes + ZONE_BYTES;
-      toHeads &= stretch.steps().getLast().sequence() == zone.head().sequence();
+      toHeads &= toHead;
     }
     if (stretches.isEmpty()) {
       return null;
@@ -330,7 +334,7 @@ final class FeedSender {
     if (feed.own && toHeads && left == 0 && owedCopies.isEmpty()) {
       rest(pipeline);
     }
-    return write(feed, stretches);
+    return write(feed, stretches, !toHeads || left > 0, false);
   }
 
   /** All rests end together, so that those who are current go on sharing their messages. */
@@ -394,17 +398,20 @@ final class FeedSender {
   }
 
   /** In the bulk lane, a relay would hold it back behind the very segments that wait for it. */
-  private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot) {
+  private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot, boolean apart) {
     Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
+    Instalment instalment = new Instalment(List.of(piece), true, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
         feed.state.version,
         List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
         piece.stored().length / USUAL_COMPRESSION,
-        () -> new FeedMessage.Piece(id, spot.piece(), DeltaCodec.encode(List.of(piece))));
+        null,
+        instalment,
+        () -> new FeedMessage.Piece(id, spot.piece(), instalment.encode()));
   }
 
-  private Pipeline.Plan write(Feed feed, List<Stretch> stretches) {
+  private Pipeline.Plan write(Feed feed, List<Stretch> stretches, boolean backlog, boolean apart) {
     List<FeedCommand.Move> moves = new ArrayList<>();
     Proofs<Stretch> proofs = new Proofs<>(feed.seals);
     for (Stretch stretch : stretches) {
@@ -421,14 +428,18 @@ final class FeedSender {
     Stamp listed = feed.timeline.last();
     Stamp latest = feed.own ? latestChange(feed, stretches) : Stamp.START;
     long bytes = stretches.stream().mapToLong(Stretch::bytes).sum() / USUAL_COMPRESSION;
+    List<Stretch> inOrder = feed.own ? stretches : proofs.items();
+    Instalment instalment =
+        new Instalment(
+            inOrder.stream().flatMap(each -> each.steps().stream()).toList(), backlog, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
         feed.state.version,
         moves,
         bytes,
         feed.own ? List.of(epoch, listed) : null,
+        instalment,
         () -> {
-          List<Step> steps = new ArrayList<>();
           List<FeedMessage.Sealed<FeedMessage.Run>> groups = new ArrayList<>();
           for (FeedMessage.Sealed<Stretch> group :
               feed.own
@@ -438,10 +449,8 @@ final class FeedSender {
             group
                 .items()
                 .forEach(
-                    (leaf, stretch) -> {
-                      runs.put(leaf, new FeedMessage.Run(stretch.id(), stretch.steps().size()));
-                      steps.addAll(stretch.steps());
-                    });
+                    (leaf, stretch) ->
+                        runs.put(leaf, new FeedMessage.Run(stretch.id(), stretch.steps().size())));
             groups.add(new FeedMessage.Sealed<>(group.seal(), runs));
           }
           SortedMap<Integer, byte[]> leaves = new TreeMap<>();
@@ -449,8 +458,10 @@ final class FeedSender {
           byte[] check =
               feed.own ? groups.getFirst().seal().check(feed.origin, epoch, leaves) : new byte[0];
           FeedMessage.Segment segment =
-              new FeedMessage.Segment(relativeTo(listed, groups), DeltaCodec.encode(steps), check);
-          return steps.getFirst().pieces() > 0 ? new FeedMessage.LastStep(segment) : segment;
+              new FeedMessage.Segment(relativeTo(listed, groups), instalment.encode(), check);
+          return inOrder.getFirst().steps().getFirst().pieces() > 0
+              ? new FeedMessage.LastStep(segment)
+              : segment;
         });
   }
 

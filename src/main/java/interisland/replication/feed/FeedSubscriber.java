@@ -66,6 +66,10 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;
 
+    /** The {@link FeedCommand.Marks mark} of the series that its next transactions may go on. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int series;
+
     /** The islands that an earlier plan put behind it during this session. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> formerlyBehind = new TreeSet<>();

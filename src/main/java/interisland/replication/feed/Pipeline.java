@@ -25,6 +25,7 @@ final class Pipeline {
    * @param listTo the version of the zone list that the subscriber has afterwards
    * @param bytes about how long it will be
    * @param basis with the moves, all that decides what the message says. Null if that is not known
+   * @param instalment its transactions, if it has any
    * @param message runs in the background
    */
   record Plan(
@@ -33,6 +34,7 @@ final class Pipeline {
       List<FeedCommand.Move> moves,
       long bytes,
       @Nullable Object basis,
+      @Nullable Instalment instalment,
       Supplier<FeedMessage> message) {
     Plan(
         SessionStream lane,
@@ -40,7 +42,7 @@ final class Pipeline {
         List<FeedCommand.Move> moves,
         long bytes,
         Supplier<FeedMessage> message) {
-      this(lane, listTo, moves, bytes, null, message);
+      this(lane, listTo, moves, bytes, null, null, message);
     }
 
     /** Plans made at one moment for which this is equal have the same message. */
@@ -52,6 +54,8 @@ final class Pipeline {
   final Deque<PlannedMessage> drafts = new ArrayDeque<>();
 
   final PieceTurns pieceTurns = new PieceTurns();
+
+  Instalment.@Nullable Last last;
 
   /** The zone at which the next segment starts, so that all get their turns. */
   long nextZone;

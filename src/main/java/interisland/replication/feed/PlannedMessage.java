@@ -71,6 +71,7 @@ final class PlannedMessage {
                 plan.lane(),
                 plan.moves(),
                 beatAt,
+                plan.instalment() == null ? null : plan.instalment().marks(),
                 message);
     encodings.encode(
         feed,
@@ -124,6 +125,7 @@ final class PlannedMessage {
       plan.moves().forEach(move -> subscriber.due.add(move.id()));
       List<PlannedMessage> all = List.copyOf(subscriber.pipeline.drafts);
       subscriber.pipeline.drafts.clear();
+      subscriber.pipeline.last = null;
       all.forEach(PlannedMessage::abandon);
     }
   }

@@ -39,6 +39,11 @@ final class Proofs<T> {
         .put(place.leaf(), item);
   }
 
+  /** In the order of {@link #narrow}. */
+  List<T> items() {
+    return groups.values().stream().flatMap(group -> group.items().values().stream()).toList();
+  }
+
   /** Cuts each seal down to its items. Any thread may call, once all are added. */
   List<FeedMessage.Sealed<T>> narrow() {
     return groups.values().stream()

@@ -356,6 +356,7 @@ final class Serving {
   private static void advance(Feed feed, FeedSubscriber subscriber, FeedCommand.Send send) {
     FeedSubscriber.State state = subscriber.state;
     state.listSent = send.listTo();
+    state.series = send.marks() == null ? state.series : send.marks().after();
     long bulkMessages =
         send.lane() == SessionStream.BULK ? state.messagesSent[SessionStream.BULK.index] : 0;
     for (FeedCommand.Move move : send.moves()) {
@@ -372,7 +373,9 @@ final class Serving {
   }
 
   private static boolean fits(FeedSubscriber subscriber, long generation, FeedCommand.Send send) {
+    int series = send.marks() == null ? 0 : send.marks().before();
     return subscriber.state.generation == generation
+        && (series == 0 || series == subscriber.state.series)
         && subscriber.state.listSent == send.listFrom()
         && send.moves().stream()
             .allMatch(

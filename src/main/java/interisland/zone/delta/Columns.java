@@ -2,17 +2,10 @@ package interisland.zone.delta;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.base.codec.Compression;
 import java.util.Arrays;
 
 /** A script's fields as they are written, one stream for each {@link Column}. */
 final class Columns {
-  private static final int LEVEL = 16;
-  private static final int LARGE_LEVEL = 9;
-  private static final int LARGE_BYTES = 1 << 20;
-  private static final int WORTH_COMPRESSING = 24;
-  private static final int WORTH_PROBING = 64 << 10;
-
   private final ByteWriter[] streams = new ByteWriter[Column.COUNT];
 
   Columns() {
@@ -47,28 +40,9 @@ final class Columns {
     }
   }
 
-  /** Packs a part of a zone's copy, where the time to read it counts for more than its size. */
+  /** Packs a part of a zone's copy. */
   byte[] pack() {
-    return PackedColumns.pack(fields(), Columns::compress, false);
-  }
-
-  /** Packs transactions in as few bytes as it can. */
-  byte[] packTightly() {
-    return PackedColumns.pack(fields(), Columns::compress, true);
-  }
-
-  /** Where record data is mostly keys and signatures, a long search gains under 1%. */
-  private static byte[] compress(Column column, byte[] plain) {
-    if (plain.length < WORTH_COMPRESSING) {
-      return plain;
-    }
-    if (column == Column.DATA && plain.length >= WORTH_PROBING) {
-      byte[] quick = Compression.compress(plain, 1);
-      if (quick.length > plain.length / 2) {
-        return quick;
-      }
-    }
-    return Compression.compress(plain, plain.length > LARGE_BYTES ? LARGE_LEVEL : LEVEL);
+    return PackedColumns.pack(fields());
   }
 
   byte[][] fields() {

@@ -14,14 +14,13 @@ public final class DeltaCodec {
 
   private DeltaCodec() {}
 
+  /** Packs a segment that is a whole {@link Series}. */
   public static byte[] encode(List<? extends Scripted> steps) {
-    Columns columns = new Columns();
-    steps.forEach(step -> columns.append(step.script()));
-    return columns.packTightly();
+    return new Series().encode(steps, false);
   }
 
   public static ScriptReader open(byte[] encoded) {
-    return new ScriptReader(PackedColumns.unpack(encoded));
+    return new Series().open(encoded);
   }
 
   /** Reads one script as history keeps it. */

@@ -8,7 +8,8 @@ import java.util.Arrays;
  * was read, and a reader ignores the first. So a model is written once for both directions.
  */
 final class RangeCoder {
-  private static final int WIDTH = 48;
+  private static final int WIDTH = 56;
+  private static final int REFILL_BYTES = 3;
   private static final int TOP_SHIFT = WIDTH - Byte.SIZE;
   private static final int CHANCE_BITS = 16;
   private static final int EVEN = 1 << (CHANCE_BITS - 1);
@@ -82,6 +83,26 @@ final class RangeCoder {
   }
 
   /**
+   * Cuts the range into so many equal parts, at most 2 ^ 24, of which the caller must then {@link
+   * #take} some.
+   */
+  void divide(int parts) {
+    range /= parts;
+    if (reading) {
+      point = Math.min(point, range * parts - 1); // only damaged input lies past the last part
+    }
+  }
+
+  /** Whether a reader's input lies in the first so many parts. */
+  boolean isWithin(int parts) {
+    return point < range * parts;
+  }
+
+  void take(int first, int count) {
+    narrow(first * range, count * range);
+  }
+
+  /**
    * Codes a number from 0 to {@code most} as that many bits. They have odds of their own at so many
    * places from the first, and further bits share the last place.
    */
@@ -95,6 +116,9 @@ final class RangeCoder {
 
   /** Ends the writing. */
   byte[] finish() {
+    while (range < 1L << TOP_SHIFT) {
+      widen(1);
+    }
     narrow((1L << TOP_SHIFT) - 1, range); // a reader takes the bytes after the last for zeros
     shift();
     return out.toBytes();
@@ -102,14 +126,26 @@ final class RangeCoder {
 
   private void narrow(long from, long size) {
     point += reading ? -from : from;
+    range = size;
     if (point >>> WIDTH != 0) {
-      point -= 1L << WIDTH;
-      int at = out.size() - 1;
-      while (++out.array()[at] == 0) {
-        at--;
-      }
+      carry();
     }
-    for (range = size; range < 1L << TOP_SHIFT; range <<= Byte.SIZE) {
+    if (range < 1L << (WIDTH - REFILL_BYTES * Byte.SIZE)) {
+      widen(REFILL_BYTES);
+    }
+  }
+
+  private void carry() {
+    point -= 1L << WIDTH;
+    int at = out.size() - 1;
+    while (++out.array()[at] == 0) {
+      at--;
+    }
+  }
+
+  private void widen(int bytes) {
+    range <<= bytes * Byte.SIZE;
+    for (int i = 0; i < bytes; i++) {
       shift();
     }
   }

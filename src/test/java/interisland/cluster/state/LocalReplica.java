@@ -15,6 +15,7 @@ import interisland.zone.ZoneEditor;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * A one-node island for tests of subjects: its log commits each command a moment after it is
@@ -33,6 +34,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   /** While set, commands fail at once for want of a majority. */
   public boolean noMajority;
+
+  /** Which proposals fail as if there were no majority. */
+  public Predicate<byte[]> lost = _ -> false;
 
   private final Scheduler scheduler;
   private final Scheduler.Host loop;
@@ -116,7 +120,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
       state.loop().schedule(1, () -> result.completeExceptionally(full));
       return result;
     }
-    if (noMajority) {
+    if (noMajority || lost.test(command)) {
       Refusal alone = new Refusal(Refusal.Reason.UNAVAILABLE, "there is no majority");
       state.loop().schedule(1, () -> result.completeExceptionally(alone));
       return result;

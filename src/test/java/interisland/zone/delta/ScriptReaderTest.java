@@ -22,7 +22,7 @@ class ScriptReaderTest {
     Columns columns = new Columns();
     columns.get(Column.HELD_OWNERS).raw(new byte[scripts]);
     columns.get(Column.NEW_OWNERS).raw(new byte[scripts]);
-    ScriptReader reader = DeltaCodec.open(columns.pack());
+    ScriptReader reader = DeltaCodec.open(new Series().pack(columns.fields(), false));
     byte[] soa = new byte[22];
     Held held = new Bare(new Rr(Name.of("earth"), 6, 60, soa));
     assertThatThrownBy(

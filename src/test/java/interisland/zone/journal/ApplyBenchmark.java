@@ -12,7 +12,6 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
-import interisland.zone.delta.DeltaCodec;
 import interisland.zone.delta.ScriptReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -64,14 +63,15 @@ final class ApplyBenchmark {
               draft.apply(new Delta(soa, change.deletes(), change.adds()));
               ledger.commit(draft);
             });
+    Shipping shipping = new Shipping();
     ByteWriter segments = new ByteWriter();
     for (long at = 0; at < ledger.draft(APEX).head().sequence(); ) {
       List<Step> steps = ledger.history(APEX, at, SEGMENT_BYTES);
       for (int index = 0; index < steps.getFirst().pieces(); index++) {
         Step piece = requireNonNull(ledger.piece(APEX, at + 1, index));
-        segments.varint(PIECE).sized(DeltaCodec.encode(List.of(piece)));
+        segments.varint(PIECE).sized(shipping.encode(List.of(piece)));
       }
-      segments.varint(steps.size()).sized(DeltaCodec.encode(steps));
+      segments.varint(steps.size()).sized(shipping.encode(steps));
       at += steps.size();
     }
     Files.write(folder.resolve("segments"), segments.toBytes());
@@ -83,6 +83,7 @@ final class ApplyBenchmark {
     zones.load(folder.resolve("zones"));
     Ledger ledger = new StoredLedger(store, zones);
     new History(store, zones.snapshot()::get).start(APEX, 0);
+    Shipping shipping = new Shipping();
     ByteReader segments = new ByteReader(Files.readAllBytes(folder.resolve("segments")));
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long cpuBefore = threads.getCurrentThreadCpuTime();
@@ -91,7 +92,7 @@ final class ApplyBenchmark {
     while (segments.remaining() > 0) {
       long start = System.nanoTime();
       int transactions = segments.count(Integer.MAX_VALUE);
-      ScriptReader scripts = DeltaCodec.open(segments.sized());
+      ScriptReader scripts = shipping.open(segments.sized());
       Draft draft = ledger.resume(APEX);
       if (transactions == PIECE) {
         draft.applyEncodedPiece(scripts);

@@ -13,7 +13,6 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.delta.CopyCodec;
-import interisland.zone.delta.DeltaCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -75,6 +74,7 @@ final class EncodingSizes {
   private final Ledger origin = new StoredLedger(new MemoryStore(), originZones);
   private final Ledger replica = new StoredLedger(new MemoryStore(), new ZoneTables());
   private final List<Step> segment = new ArrayList<>();
+  private final Shipping shipping = new Shipping();
   private long encodedBytes;
   private long encodeNanos;
   private long applyNanos;
@@ -163,10 +163,10 @@ final class EncodingSizes {
       ship();
     }
     long start = System.nanoTime();
-    byte[] encoded = DeltaCodec.encode(List.of(piece));
+    byte[] encoded = shipping.encode(List.of(piece));
     long middle = System.nanoTime();
     Draft draft = replica.resume(apex);
-    draft.applyEncodedPiece(DeltaCodec.open(encoded));
+    draft.applyEncodedPiece(shipping.open(encoded));
     replica.stage(draft);
     count(encoded, start, middle);
   }
@@ -175,9 +175,9 @@ final class EncodingSizes {
     Map<Name, Integer> counts = new LinkedHashMap<>();
     segment.forEach(step -> counts.merge(step.soaBefore().owner(), 1, Integer::sum));
     long start = System.nanoTime();
-    byte[] encoded = DeltaCodec.encode(segment);
+    byte[] encoded = shipping.encode(segment);
     long middle = System.nanoTime();
-    var reader = DeltaCodec.open(encoded);
+    var reader = shipping.open(encoded);
     counts.forEach(
         (apex, count) -> {
           Draft draft = replica.resume(apex);

@@ -28,7 +28,8 @@ public enum FeedTable {
   TIMELINE_TIPS(41),
   LINEAGES(42),
   PRELUDES(50),
-  UNSTAMPED_VERSIONS(51);
+  UNSTAMPED_VERSIONS(51),
+  LESSONS(60);
 
   private final int code;
 
