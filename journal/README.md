@@ -163,6 +163,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [simulation](simulation.md) | the faults that seeds found |
 | [checking-the-core-and-its-tests](checking-the-core-and-its-tests.md) | records under faults, a second look at floors, addresses and ages, and fades that tested nothing |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
+| [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | rare failures of tests, and their causes |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
@@ -485,6 +486,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
+| `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
 | `disputed_member_cannot_be_removed` | fixed | [notes](bugs/disputed_member_cannot_be_removed.md) |
