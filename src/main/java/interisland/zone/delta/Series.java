@@ -4,9 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,14 +202,13 @@ public final class Series {
   }
 
   private void code(int group, RangeCoder coder, byte[][] fields) {
-    Map<Column, Field> columns = new EnumMap<>(Column.class);
-    for (Column column : Model.GROUPS.get(group).columns()) {
-      columns.put(column, new Field(fields[column.ordinal()]));
-    }
+    Field[] places = Arrays.stream(fields).map(Field::new).toArray(Field[]::new);
     Model known = models[group];
     Model model = known == null ? Model.GROUPS.get(group).blank().get() : known;
     models[group] = model;
-    model.code(coder, columns::get);
-    columns.values().forEach(field -> Field.require(field.remaining() == 0));
+    model.code(coder, column -> places[column.ordinal()]);
+    for (Column column : Model.GROUPS.get(group).columns()) {
+      Field.require(places[column.ordinal()].remaining() == 0);
+    }
   }
 }

@@ -14,10 +14,15 @@ final class Conjunction {
   static final long LIGHT_TIME = 22 * Space.MINUTE;
   static final Hours DAILY = new Hours(OPENS, OPENS + 8 * Space.HOUR, Space.DAY);
 
+  /** Of one message: 30,000 edits at 2 µs. */
+  private static final long APPLYING_MS = 60;
+
   final Space space;
   final Island earth;
   final Island mars;
   final Orbiter orbiter;
+  private int applied;
+  private long appliedAt;
 
   Conjunction(long seed, Noise far, Noise near, int gateways) {
     this(
@@ -42,11 +47,21 @@ final class Conjunction {
 
   /** Runs until Mars has it all. Returns the seconds since the first light could have arrived. */
   double catchUp() {
-    boolean done =
-        space.runUntil(
-            () -> mars.read("earth", Transport.Channel.DELTA) == MESSAGES, 3 * Space.DAY);
+    boolean done = space.runUntil(() -> applyWhatHasCome() == MESSAGES, 3 * Space.DAY);
     assertThat(done).as("the backlog arrives").isTrue();
     return (double) (space.elapsed() - OPENS - LIGHT_TIME) / 1000;
+  }
+
+  /** After {@link #catchUp}: that time, had Mars applied the messages as fast as a gateway can. */
+  double applied() {
+    return (double) (appliedAt - OPENS - LIGHT_TIME) / 1000;
+  }
+
+  private int applyWhatHasCome() {
+    for (; applied < mars.read("earth", Transport.Channel.DELTA); applied++) {
+      appliedAt = Math.max(appliedAt, space.elapsed()) + APPLYING_MS;
+    }
+    return applied;
   }
 
   long farBytes() {

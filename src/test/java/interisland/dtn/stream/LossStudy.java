@@ -19,13 +19,14 @@ import java.util.stream.LongStream;
  * and the length of its bursts.
  */
 final class LossStudy {
-  private record Result(double seconds, long bytes) {}
+  private record Result(double seconds, double applied, long bytes) {}
 
   private LossStudy() {}
 
   public static void main(String[] arguments) {
     int seeds = Integer.parseInt(arguments[0]);
-    System.out.println("setting,loss_percent,burst,runs,median_s,p99_s,max_s,within_75_s,max_mb");
+    System.out.println(
+        "setting,loss_percent,burst,runs,median_s,p99_s,max_s,within_75_s,max_mb,median_applied_s,max_applied_s");
     for (String each : List.of(arguments).subList(1, arguments.length)) {
       String[] parts = each.split(":", -1);
       Noise noise = loss(Double.parseDouble(parts[1]) / 100, Integer.parseInt(parts[2]));
@@ -35,16 +36,19 @@ final class LossStudy {
               .mapToObj(seed -> run(parts[0], noise, seed))
               .sorted(Comparator.comparingDouble(Result::seconds))
               .toList();
+      double[] applied = results.stream().mapToDouble(Result::applied).sorted().toArray();
       System.out.printf(
           Locale.ROOT,
-          "%s,%d,%.1f,%.1f,%.1f,%d,%.2f%n",
+          "%s,%d,%.1f,%.1f,%.1f,%d,%.2f,%.1f,%.1f%n",
           String.join(",", parts),
           seeds,
           results.get(seeds / 2).seconds(),
           results.get(Math.ceilDiv(seeds * 99, 100) - 1).seconds(),
           results.getLast().seconds(),
           results.stream().filter(result -> result.seconds() <= 75).count(),
-          (double) results.stream().mapToLong(Result::bytes).max().orElseThrow() / 1e6);
+          (double) results.stream().mapToLong(Result::bytes).max().orElseThrow() / 1e6,
+          applied[seeds / 2],
+          applied[seeds - 1]);
     }
   }
 
@@ -79,6 +83,8 @@ final class LossStudy {
     space.run(3 * LIGHT_TIME); // counts the repair that is still to come, needed or not
     long far = run.farBytes() + space.direction("orbiter", "earth").bytes;
     return new Result(
-        seconds, Math.max(far, run.nearBytes() + space.direction("mars", "orbiter").bytes));
+        seconds,
+        run.applied(),
+        Math.max(far, run.nearBytes() + space.direction("mars", "orbiter").bytes));
   }
 }
