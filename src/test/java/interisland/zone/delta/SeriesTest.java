@@ -141,6 +141,7 @@ class SeriesTest {
       most = 1 << random.nextInt(1, 8);
     }
 
+    @SuppressWarnings("EnumOrdinal") // any column will do
     Columns segment() {
       Columns columns = new Columns();
       for (int scripts = random.nextInt(40); scripts > 0; scripts--) {
