@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The index entries of a stretch of an {@link IndexedLog}, written once. They lie in buckets by the
  * top bits of their hashes, oldest first. Each group of eight buckets has a Bloom filter, which
- * stays in memory once it has been read. A search needs the log's lock, which keeps the rows from
- * being deleted.
+ * stays in memory once it has been written or read. A search needs the log's lock, which keeps the
+ * rows from being deleted.
  *
  * <p>An entry is the top 40 bits of a hash, and then its record's place within the stretch. A
  * bucket stores it in six bytes, without the bits that its own number gives.
@@ -34,13 +34,14 @@ final class IndexRun {
   /** A hash that several entries have is in its filter a second time, with these bits flipped. */
   private static final long REPEATED = 0xa5a5a5L << PLACE_BITS;
 
+  final long number;
   final long first;
   final long end;
 
   private final Store store;
   private final LogKeys keys;
   private final int tier;
-  private final long number;
+
   private final int bucketBits;
   private final int placeBits;
   private final AtomicReferenceArray<long @Nullable []> filters;
@@ -148,6 +149,9 @@ final class IndexRun {
       putUnlessEmpty(keys.bucket(tier, number, group * FAN + i), buckets[i].array());
     }
     putUnlessEmpty(keys.filter(tier, number, group), Longs.write(filter));
+    if (filters.length() > 0) {
+      filters.set(group, filter);
+    }
   }
 
   /** Fills a group's filter, and returns how many of its entries each bucket gets. */

@@ -36,6 +36,9 @@ final class LogIndex {
   private final long[] finished = new long[IndexRun.TIERS];
   private final int[] groupsDone = new int[IndexRun.TIERS];
 
+  /** For each tier, the run that was last written to. It has the filters that were written. */
+  private final @Nullable IndexRun[] written = new IndexRun[IndexRun.TIERS];
+
   /** Null until it is first needed, since a returning node makes its logs anew many times. */
   private volatile @Nullable Parts parts;
 
@@ -159,7 +162,7 @@ final class LogIndex {
   }
 
   private void endSegment() {
-    IndexRun run = run(0, finished[0]);
+    IndexRun run = next(0);
     Longs[] groups = new Longs[run.groups()];
     Arrays.setAll(groups, _ -> new Longs());
     parts().newest.forEach(entry -> groups[run.groupOf(entry)].add(entry));
@@ -183,7 +186,7 @@ final class LogIndex {
 
   /** One bucket of each of eight runs holds just the entries of one group of their successor. */
   private void mergeGroup(int tier) {
-    IndexRun target = run(tier, finished[tier]);
+    IndexRun target = next(tier);
     int group = groupsDone[tier]++;
     Longs entries = new Longs();
     boolean needed = false;
@@ -244,7 +247,16 @@ final class LogIndex {
     return pages.live.anyIn(run.first, run.end);
   }
 
+  private IndexRun next(int tier) {
+    IndexRun run = run(tier, finished[tier]);
+    written[tier] = run;
+    return run;
+  }
+
   private IndexRun run(int tier, long number) {
-    return new IndexRun(store, keys, shape.segmentBits(), tier, number);
+    IndexRun known = written[tier];
+    return known != null && known.number == number
+        ? known
+        : new IndexRun(store, keys, shape.segmentBits(), tier, number);
   }
 }

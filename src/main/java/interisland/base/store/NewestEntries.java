@@ -18,10 +18,11 @@ final class NewestEntries {
     final int[] before;
     final AtomicIntegerArray lastOfSlot;
 
-    Table(int capacity) {
-      entries = new long[capacity + 1];
-      before = new int[capacity + 1];
-      lastOfSlot = new AtomicIntegerArray(capacity);
+    Table(int slots) {
+      // A quarter more, so that a few tags do not double the table of a full segment.
+      entries = new long[slots + slots / 4];
+      before = new int[entries.length];
+      lastOfSlot = new AtomicIntegerArray(slots);
     }
 
     void set(int number, long entry) {
@@ -58,14 +59,14 @@ final class NewestEntries {
   }
 
   void add(long hash, long place) {
-    if (size == table.lastOfSlot.length()) {
+    if (size + 1 == table.entries.length) {
       grow();
     }
     table.set(++size, (hash & ~IndexRun.PLACE_MASK) | (place - first));
   }
 
   private void grow() {
-    Table larger = new Table(2 * size);
+    Table larger = new Table(2 * table.lastOfSlot.length());
     long[] entries = table.entries;
     for (int number = 1; number <= size; number++) {
       larger.set(number, entries[number]);

@@ -50,10 +50,10 @@ public final class Query {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** The name as it was sent, then the type and class. */
-  final byte[] question = new byte[Name.MAX_BYTES + TYPE_AND_CLASS_BYTES];
+  final byte[] question;
 
   /** The name in lower case, with room for whole words. */
-  final byte[] name = new byte[Name.MAX_BYTES + 1];
+  final byte[] name;
 
   /** Zero if there is no usable question. */
   int nameLength;
@@ -76,6 +76,15 @@ public final class Query {
   int fault;
 
   private boolean signed;
+
+  public Query() {
+    this(Name.MAX_BYTES);
+  }
+
+  private Query(int nameBytes) {
+    question = new byte[nameBytes + TYPE_AND_CLASS_BYTES];
+    name = new byte[(nameBytes / Long.BYTES + 1) * Long.BYTES];
+  }
 
   public Kind parse(byte[] message, int offset, int length, boolean overTcp) {
     if (length < HEADER_BYTES || (Wire.u16(message, offset + 2) & QR) != 0) {
@@ -118,9 +127,12 @@ public final class Query {
     return type;
   }
 
-  /** An equal query, for a reply that comes after this one has been used again. */
+  /**
+   * An equal query, for a reply that comes after this one has been used again. It cannot parse
+   * another.
+   */
   public Query copy() {
-    Query copy = new Query();
+    Query copy = new Query(nameLength);
     System.arraycopy(question, 0, copy.question, 0, questionLength());
     System.arraycopy(name, 0, copy.name, 0, nameLength);
     copy.nameLength = nameLength;
