@@ -1,14 +1,17 @@
-"""Checks that each ticket that a host was given is answered rightly, and exactly once."""
+"""For benchmarks of tickets: a scenario, and a check that each is answered rightly and once."""
 
 import http.client
 import json
+from argparse import Namespace
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from harness.machine import Failure
+from harness.lab import worst_day
+from harness.machine import Failure, Layout
 from harness.workload import Workload
 
 FETCHED_HOSTS = 200  # these also fetch a ticket by its ID
@@ -16,6 +19,12 @@ WORKERS = 8
 
 # For each of a host's tickets, the name and the records that it must bring.
 Expected = dict[str, tuple[str, list[str]]]
+
+
+def scenario(options: Namespace, workload: Workload, layout: Layout, gateways: int) -> str:
+    """The worst day's, with this many gateways on each island."""
+    fewer = replace(layout, nodes=layout.nodes[:gateways], origin=layout.origin[-gateways:])
+    return worst_day(options, workload, fewer).replace("nodes = 3", f"nodes = {gateways}")
 
 
 def _get(connection: http.client.HTTPConnection, path: str) -> tuple[int, Any]:

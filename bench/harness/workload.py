@@ -95,11 +95,11 @@ class Workload:
     def misses(self) -> Path:
         return self.derived_text("misses.txt", lambda: (f"{n} A" for n in self.on_demand_records))
 
-    def new_names(self, count: int = NEW_NAMES) -> Path:
+    def new_names(self, count: int = NEW_NAMES, series: int = 1) -> Path:
         """So many absent names of the zone on demand that few are missed twice."""
         return self.derived_text(
-            f"new-names-{count}.txt",
-            lambda: (f"n{hash((n, 1)):x}.{ON_DEMAND_ZONE} A" for n in range(count)),
+            f"new-names-{series}-{count}.txt",
+            lambda: (f"n{hash((n, series)):x}.{ON_DEMAND_ZONE} A" for n in range(count)),
         )
 
     def lookups(self, uniform: bool) -> Path:
