@@ -73,6 +73,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
+| [life-of-a-miss](life-of-a-miss.md) | what a miss costs on each thread, why ten million tickets swelled the heap, and finding the tickets below an apex |
 | [tickets-in-pages](tickets-in-pages.md) | tickets and requests as appends, against flat rows that are indexed later |
 | [overload-of-misses](overload-of-misses.md) | bounding the misses that wait by their wait |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
@@ -665,6 +666,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move_over_one_way_link_waits_for_good` | fixed by [deeds](deeds.md) | [notes](bugs/move_over_one_way_link_waits_for_good.md) |
 | `first_move_waits_two_round_trips` | fixed by [deeds](deeds.md) | [notes](bugs/first_move_waits_two_round_trips.md) |
 | `stale_answer_frees_hidden_zone` | fixed | [notes](bugs/stale_answer_frees_hidden_zone.md) |
+| `cached-neighbour-hides-a-waiter` | fixed | [notes](bugs/cached-neighbour-hides-a-waiter.md) |
 | `move_with_the_root_refuses_unheard_zone` | fixed | [notes](bugs/move_with_the_root_refuses_unheard_zone.md) |
 | `zone_added_before_its_origin_hears_of_the_move_is_refused` | fixed by [deeds](deeds.md) | [notes](bugs/zone_added_before_its_origin_hears_of_the_move_is_refused.md) |
 | `model_rejects_leap_past_a_lost_epoch` | the check was wrong | [notes](bugs/model_rejects_leap_past_a_lost_epoch.md) |
