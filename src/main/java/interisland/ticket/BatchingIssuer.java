@@ -40,6 +40,7 @@ public final class BatchingIssuer implements TicketIssuer {
   /** A miss may wait behind a round on its own node and on a peer, and behind their replies. */
   private static final int MAX_ROUND = 128;
 
+  private static final int USUAL_REQUEST_BYTES = 48;
   private static final long ALONE_NANOS = 1_000_000_000;
   private static final long BUSY_NANOS = 100_000_000;
 
@@ -251,7 +252,6 @@ public final class BatchingIssuer implements TicketIssuer {
       miss.result().complete(pending);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
     void append() {
       if (fresh.isEmpty()) {
         return;
@@ -265,37 +265,42 @@ public final class BatchingIssuer implements TicketIssuer {
         }
         return;
       }
-      ByteWriter out = new ByteWriter();
+      ByteWriter out = new ByteWriter(fresh.size() * USUAL_REQUEST_BYTES);
       fresh.forEach(miss -> miss.application().write(out));
-      Journal.Held held = journal.append(terms.era(), fresh.size(), out.finish());
-      held.durable.whenComplete(
-          (durable, failure) -> {
-            for (int i = 0; i < fresh.size(); i++) {
-              Miss miss = fresh.get(i);
-              if (failure != null) {
-                underWay.remove(miss.key(), miss.result());
-                miss.result().completeExceptionally(failure);
-              } else if (durable) {
-                miss.result().complete(ids.get(i));
-              }
-            }
-          });
-      held.released.thenRun(
-          () -> {
-            for (Miss miss : fresh) {
-              turns.done(miss.host());
-              if (miss.result().isDone()) {
-                underWay.remove(miss.key(), miss.result());
-              } else {
-                queued.incrementAndGet();
-                arrived.add(miss);
-              }
-            }
-            if (turns.hasNext() || !arrived.isEmpty()) {
-              wake();
-            }
-          });
+      follow(journal.append(terms.era(), fresh.size(), out.finish()), fresh, ids);
     }
+  }
+
+  /** Shows a batch's tickets once it is durable, and forgets its misses once it is folded. */
+  @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
+  private void follow(Journal.Held held, List<Miss> fresh, List<Pending> ids) {
+    held.durable.whenComplete(
+        (durable, failure) -> {
+          for (int i = 0; i < fresh.size(); i++) {
+            Miss miss = fresh.get(i);
+            if (failure != null) {
+              underWay.remove(miss.key(), miss.result());
+              miss.result().completeExceptionally(failure);
+            } else if (durable) {
+              miss.result().complete(ids.get(i));
+            }
+          }
+        });
+    held.released.thenRun(
+        () -> {
+          for (Miss miss : fresh) {
+            turns.done(miss.host());
+            if (miss.result().isDone()) {
+              underWay.remove(miss.key(), miss.result());
+            } else {
+              queued.incrementAndGet();
+              arrived.add(miss);
+            }
+          }
+          if (turns.hasNext() || !arrived.isEmpty()) {
+            wake();
+          }
+        });
   }
 
   private Expectation expectedAt(Miss miss) {

@@ -100,11 +100,13 @@ final class TicketIds {
 
   /** The ID of a first ticket in the present era. */
   String derive(byte[] fingerprint, Era era) {
-    return seal(keyOf(Long.MAX_VALUE), new ByteWriter().raw(fingerprint).u16((int) era.number()));
+    return seal(
+        keyOf(Long.MAX_VALUE),
+        new ByteWriter(BLOCK_BYTES).raw(fingerprint).u16((int) era.number()));
   }
 
   private static String seal(Key key, ByteWriter block) {
-    return HexFormat.of().formatHex(key.encrypt.update(block.toBytes()));
+    return HexFormat.of().formatHex(key.encrypt.update(block.finish()));
   }
 
   /** The blocks that the text may stand for, the last under the present key. */

@@ -2,7 +2,6 @@ package interisland.base.store;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,6 @@ final class IndexRun {
   static final int TIERS = FILTER_BITS.length;
 
   private static final int STORED_BYTES = 6;
-  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
-  private static final long MIXER = 0xbf58476d1ce4e5b9L;
 
   /** A hash that several entries have is in its filter a second time, with these bits flipped. */
   private static final long REPEATED = 0xa5a5a5L << PLACE_BITS;
@@ -44,7 +41,9 @@ final class IndexRun {
 
   private final int bucketBits;
   private final int placeBits;
-  private final AtomicReferenceArray<long @Nullable []> filters;
+
+  /** Null in the last tier. */
+  private final @Nullable RunFilters filters;
 
   IndexRun(Store store, LogKeys keys, int segmentBits, int tier, long number) {
     this.store = store;
@@ -56,7 +55,7 @@ final class IndexRun {
     end = (number + 1) << placeBits;
     // A bucket is for 128 records, which is 1.5 KiB if each has two hashes.
     bucketBits = Math.max(FAN_BITS, segmentBits - 7) + tier * FAN_BITS;
-    filters = new AtomicReferenceArray<>(FILTER_BITS[tier] == 0 ? 0 : groups());
+    filters = FILTER_BITS[tier] == 0 ? null : new RunFilters(groups());
   }
 
   static boolean matches(long entry, long hash) {
@@ -115,22 +114,15 @@ final class IndexRun {
   /** False only if no entry has this hash. */
   boolean mayHave(long hash) {
     int group = groupOf(hash);
-    if (filters.length() > 0 && filters.get(group) == null) {
-      filters.set(group, Longs.read(store.get(keys.filter(tier, number, group))));
+    if (filters != null && !filters.has(group)) {
+      filters.keep(group, Longs.read(store.get(keys.filter(tier, number, group))));
     }
     return !isKnownToLack(hash);
   }
 
   /** Whether a filter that is already in memory rules the hash out. It needs no lock. */
   boolean isKnownToLack(long hash) {
-    long[] filter = filters.length() == 0 ? null : filters.get(groupOf(hash));
-    return filter != null && !passes(filter, hash);
-  }
-
-  private static boolean passes(long[] filter, long hash) {
-    int at = place(hash, filter.length);
-    return filter.length > 0
-        && ((bits(hash, 0) & ~filter[at]) | (bits(hash, 1) & ~filter[at + 1])) == 0;
+    return filters != null && filters.rulesOut(groupOf(hash), hash);
   }
 
   /** False only if no two entries have this hash. */
@@ -140,7 +132,7 @@ final class IndexRun {
 
   /** Writes all the entries of one group, which are given oldest first. */
   void write(int group, Longs entries) {
-    long[] filter = new long[2 * Math.ceilDiv(entries.size() * FILTER_BITS[tier], 2 * Long.SIZE)];
+    long[] filter = RunFilters.blank(entries.size() * FILTER_BITS[tier]);
     int[] sizes = survey(entries, filter);
     ByteBuffer[] buckets = new ByteBuffer[FAN];
     Arrays.setAll(buckets, i -> ByteBuffer.allocate(sizes[i] * STORED_BYTES));
@@ -149,8 +141,8 @@ final class IndexRun {
       putUnlessEmpty(keys.bucket(tier, number, group * FAN + i), buckets[i].array());
     }
     putUnlessEmpty(keys.filter(tier, number, group), Longs.write(filter));
-    if (filters.length() > 0) {
-      filters.set(group, filter);
+    if (filters != null) {
+      filters.keep(group, filter);
     }
   }
 
@@ -159,8 +151,8 @@ final class IndexRun {
     int[] sizes = new int[FAN];
     for (int i = 0; i < entries.size(); i++) {
       sizes[bucketOf(entries.get(i)) % FAN]++;
-      if (filter.length > 0) {
-        note(filter, entries.get(i));
+      if (filter.length > 0 && RunFilters.add(filter, entries.get(i))) {
+        RunFilters.add(filter, entries.get(i) ^ REPEATED);
       }
     }
     return sizes;
@@ -175,13 +167,6 @@ final class IndexRun {
     }
   }
 
-  private static void note(long[] filter, long entry) {
-    long hash = passes(filter, entry) ? entry ^ REPEATED : entry;
-    int at = place(hash, filter.length);
-    filter[at] |= bits(hash, 0);
-    filter[at + 1] |= bits(hash, 1);
-  }
-
   private void putUnlessEmpty(byte[] key, byte[] value) {
     if (value.length > 0) {
       store.put(key, value);
@@ -190,17 +175,5 @@ final class IndexRun {
 
   void delete() {
     store.deletePrefix(keys.run(tier, number).toBytes());
-  }
-
-  /** The first of a hash's two words in a filter. They are neighbours, to cost one cache miss. */
-  private static int place(long hash, int words) {
-    long even = ((hash >>> PLACE_BITS) * GOLDEN_RATIO) >>> Integer.SIZE;
-    return (int) ((even * words) >>> Integer.SIZE) & ~1;
-  }
-
-  /** Three bits for each of those words. A shift uses six bits of its count. */
-  private static long bits(long hash, int word) {
-    long mixed = ((hash >>> PLACE_BITS) * MIXER) >>> (28 + 18 * word);
-    return 1L << mixed | 1L << (mixed >>> 6) | 1L << (mixed >>> 12);
   }
 }

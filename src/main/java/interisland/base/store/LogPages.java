@@ -61,9 +61,8 @@ final class LogPages {
     openChanged = true;
     end = place + 1;
     if (open.size() == shape.pageSize()) {
-      byte[] row = Items.join(open);
-      store.put(keys.records(shape.page(place)), row);
-      cache(shape.page(place), row);
+      // It is not cached, as most pages would only grow old on the heap, unread.
+      store.put(keys.records(shape.page(place)), Items.join(open));
       open.clear();
     }
   }

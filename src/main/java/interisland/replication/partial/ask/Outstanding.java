@@ -23,12 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outstanding {
   /** 128 bits of a name's salted SHA-256, which no other name shares. The first word is not 0. */
-  record Key(long high, long low) {
-    static Key of(byte[] digest) {
-      ByteBuffer words = ByteBuffer.wrap(digest);
-      return new Key(words.getLong() | 1, words.getLong());
-    }
-  }
+  record Key(long high, long low) {}
 
   /** A name's place in the log, whether a row amends it, and its request. */
   record Kept(long place, boolean amended, Origin.Wanted wanted) {}
@@ -41,6 +36,7 @@ public final class Outstanding {
   private final byte[] salt;
   private final IndexedLog log;
   private final MessageDigest digest = Sha256.newDigest();
+  private final MessageDigest peeking = Sha256.newDigest();
 
   /** The name that the state loop last hashed, since it mostly changes what it has just read. */
   private @Nullable Name lastName;
@@ -64,7 +60,10 @@ public final class Outstanding {
 
   /** The same for any thread. It seldom needs the lock, which the state loop may hold for long. */
   Origin.@Nullable Wanted peek(Name name) {
-    Key key = Key.of(Sha256.of(salt, name.wire()));
+    Key key;
+    synchronized (peeking) {
+      key = hash(name, peeking);
+    }
     Kept kept = recent.find(key);
     if (kept == null && log.mayHave(key.high)) {
       synchronized (this) {
@@ -167,11 +166,16 @@ public final class Outstanding {
 
   private Key key(Name name) {
     if (!name.equals(lastName)) {
-      digest.update(salt);
-      lastKey = Key.of(digest.digest(name.wire()));
+      lastKey = hash(name, digest);
       lastName = name;
     }
     return lastKey;
+  }
+
+  private Key hash(Name name, MessageDigest with) {
+    with.update(salt);
+    ByteBuffer words = ByteBuffer.wrap(with.digest(name.wire()));
+    return new Key(words.getLong() | 1, words.getLong());
   }
 
   private byte[] amendment(long place) {
