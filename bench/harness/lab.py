@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 import subprocess
 import time
 import urllib.error
@@ -14,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.machine import Failure, Layout, Server, await_true, format_cpus, pinned
-from harness.network import Network
+from harness.network import Network, configure
 from harness.workload import ON_DEMAND_ZONE, Workload
 
 DAY_S = 86_400
@@ -144,9 +143,7 @@ class Lab:
         """A lab starts on loopback, so Tharsis's gateways start again with other configs."""
         for node, server in enumerate(self.servers()):
             if settings := self.network.settings(node, server.dns.partition(":")[2]):
-                config = self.folder / server.name / "node.toml"
-                lines = "".join(f'{key} = "{value}"\n' for key, value in settings.items())
-                config.write_text(re.sub(r"(?m)^dns = .*\n", lines, config.read_text()))
+                configure(self.folder / server.name / "node.toml", settings)
                 self.moved[server.name] = settings["dns"], self.network.arrivals(node)
                 server.kill()
                 await_true(f"{server.name} to answer", self.restart(server).serial, 120)

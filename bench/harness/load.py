@@ -30,10 +30,11 @@ def threads_for(rate: float) -> int:
     return min(12, math.ceil(rate / RATE_PER_THREAD))
 
 
-def program() -> Path:
-    sources = sorted((BENCH / "load").glob("*.[ch]"))
+def program(folder: str = "load") -> Path:
+    """Compiles the C program in that folder of bench/, once."""
+    sources = sorted((BENCH / folder).glob("*.[ch]"))
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in sources)).hexdigest()
-    built = CACHE / f"load-{digest[:12]}"
+    built = CACHE / f"{folder}-{digest[:12]}"
     if not built.exists():
         CACHE.mkdir(parents=True, exist_ok=True)
         draft = built.with_suffix(f".{os.getpid()}")

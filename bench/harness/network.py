@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -54,6 +55,10 @@ class Network:
     def client_side(self) -> Server | None:
         """The same for the load's packets, to be measured like a server."""
         return None
+
+    def as_client(self) -> AbstractContextManager[None]:
+        """What is started meanwhile runs on the load's side."""
+        return nullcontext()
 
     def load(self, cpus: list[int], **options: Any) -> Load:
         return Load(cpus, **options)
@@ -116,8 +121,11 @@ class Pairs(Network):
         first, *rest = (each for node in range(NODES) for each in _threads_of(self._names(node)[1]))
         return Server("the load's side", "", first, arrivals=rest)
 
+    def as_client(self) -> AbstractContextManager[None]:
+        return _inside(self.clients)
+
     def load(self, cpus: list[int], **options: Any) -> Load:
-        with _inside(self.clients):
+        with self.as_client():
             return Load(cpus, first_miss_source=FIRST_HOST, **options)
 
     def stand_for_hosts(self) -> None:
@@ -128,6 +136,12 @@ def of(options: Namespace, layout: Layout) -> AbstractContextManager[Network]:
     if options.veth or options.xdp:
         return Pairs(layout, options.xdp).built()
     return nullcontext(Network())
+
+
+def configure(config: Path, settings: dict[str, str]) -> None:
+    """Writes a network's settings into a gateway's config, in place of its DNS address."""
+    lines = "".join(f'{key} = "{value}"\n' for key, value in settings.items())
+    config.write_text(re.sub(r"(?m)^dns = .*\n", lines, config.read_text()))
 
 
 def _ip(words: str, *more: str) -> None:
