@@ -19,6 +19,11 @@ public final class Prefetcher {
 
   private static final int MAX_NAMES = 256;
 
+  /** An entry with two signatures lies in about this many cache lines. */
+  private static final int SIGNED_LINES = 6;
+
+  private static final int LINE_BYTES = 64;
+
   /** Most searches end within this much of the index. Every block has that much after its index. */
   private static final int PROBED_BYTES = 28;
 
@@ -28,7 +33,7 @@ public final class Prefetcher {
   private final @Nullable Shard[] shards = new Shard[MAX_NAMES];
   private final long[] hashes = new long[MAX_NAMES];
   private final long[] addresses =
-      new long[Math.max(2 * MAX_NAMES, Shard.MAX_LINES * WRITER_NAMES)];
+      new long[Math.max(SIGNED_LINES * MAX_NAMES, Shard.MAX_LINES * WRITER_NAMES)];
   private int count;
 
   /** Keeps the compiler from dropping the reads. */
@@ -51,13 +56,19 @@ public final class Prefetcher {
       addresses[i] = requireNonNull(shards[i]).homeAddress(hashes[i]);
     }
     read(count);
+    int places = 0;
     for (int i = 0; i < count; i++) {
       Shard shard = requireNonNull(shards[i]);
       int offset = shard.likelyOffset(hashes[i]);
-      addresses[2 * i] = shard.address + offset;
-      addresses[2 * i + 1] = shard.nextLineAddress(offset);
+      addresses[places++] = shard.address + offset;
+      addresses[places++] = shard.nextLineAddress(offset);
+      if (requireNonNull(tables[i]).signing() != null && offset != 0) {
+        for (int line = 1; line < SIGNED_LINES - 1; line++) {
+          addresses[places++] = shard.nextLineAddress(offset + line * LINE_BYTES);
+        }
+      }
     }
-    read(2 * count);
+    read(places);
     Arrays.fill(tables, 0, count, null);
     Arrays.fill(shards, 0, count, null);
     count = 0;

@@ -6,6 +6,7 @@ import interisland.dns.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -15,8 +16,7 @@ import org.xbill.DNS.Type;
  * changes, and any thread may read it.
  */
 public final class Signing {
-  /** The size of the scratch that {@link #atOrBefore} needs. */
-  public static final int SCRATCH_BYTES = SigningKeys.MAX_BYTES;
+  private static final AtomicLong VERSIONS = new AtomicLong();
 
   /** The most that RFC 5155 (10.3) allows with any key. More would hold up other lookups. */
   private static final int MAX_ITERATIONS = 2500;
@@ -35,6 +35,7 @@ public final class Signing {
   private final byte[] chain;
 
   private final SortedKeys index;
+  private final long version = VERSIONS.getAndIncrement();
 
   private Signing(
       Name apex,
@@ -112,23 +113,21 @@ public final class Signing {
     return hashing;
   }
 
-  /**
-   * Finds the link of the chain that matches or covers a name within the zone, which for NSEC3 is a
-   * hashed one. Writes its owner, and returns the length, or 0 if the zone has no chain.
-   */
-  public int atOrBefore(byte[] name, int from, int to, byte[] scratch, byte[] owner) {
-    System.arraycopy(chain, 0, scratch, 0, chain.length);
-    int end = SigningKeys.putName(name, from, to - apex.length(), scratch, chain.length);
-    int found = index.floor(scratch, end, scratch);
-    if (!isInChain(scratch, found)) {
-      // The last link covers what comes before the first.
-      System.arraycopy(chain, 0, scratch, 0, chain.length);
-      Arrays.fill(scratch, chain.length, SCRATCH_BYTES, (byte) -1);
-      found = index.floor(scratch, SCRATCH_BYTES, scratch);
-    }
-    return isInChain(scratch, found)
-        ? SigningKeys.getName(scratch, chain.length, found, apex, owner)
-        : 0;
+  public Name apex() {
+    return apex;
+  }
+
+  /** A number that no other version of any zone has in this process, for caches to go by. */
+  public long version() {
+    return version;
+  }
+
+  byte[] chain() {
+    return chain;
+  }
+
+  SortedKeys keys() {
+    return index;
   }
 
   /** The first of all the zone's signatures to expire, unless none is long enough to say. */
@@ -140,9 +139,5 @@ public final class Signing {
     byte[] owner = new byte[Name.MAX_BYTES];
     var _ = SigningKeys.getName(key, SigningKeys.EXPIRY_PREFIX_BYTES, key.length, apex, owner);
     return new Expiry(Name.fromWire(owner), 1000 * Integer.toUnsignedLong(Wire.u32(key, 1)));
-  }
-
-  private boolean isInChain(byte[] key, int length) {
-    return length >= chain.length && Arrays.equals(key, 0, chain.length, chain, 0, chain.length);
   }
 }

@@ -54,23 +54,78 @@ final class SortedKeys {
     return root(change(key, false));
   }
 
-  /**
-   * Copies the last key that is not after the given one, and returns its length, or 0 if there is
-   * none. The two arrays may be the same.
-   */
-  int floor(byte[] key, int length, byte[] into) {
-    SortedKeys page = this;
-    int at = place(key, length);
-    while (at >= 0 && !page.isLeaf()) {
-      page = page.children[at];
-      at = page.place(key, length);
+  /** A search for the last key that is not after a given one, which can pause at each step. */
+  static final class Search {
+    /** Stands for the size of a page that has not been read yet. */
+    private static final int UNREAD = Integer.MAX_VALUE;
+
+    private final byte[] key;
+    private int length;
+    private SortedKeys page = EMPTY;
+
+    /** The page's keys before this one are not after the given key. */
+    private int low;
+
+    /** The page's keys from this one on are after the given key. */
+    private int high;
+
+    /** Keeps the compiler from dropping the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private int fetched;
+
+    /** The array holds the given key, and in the end the one that was found. */
+    Search(byte[] key) {
+      this.key = key;
     }
-    if (at < 0) {
-      return 0;
+
+    void start(SortedKeys root, int keyLength) {
+      length = keyLength;
+      page = root;
+      low = 0;
+      high = root.size();
     }
-    int found = page.starts[at + 1] - page.starts[at];
-    System.arraycopy(page.bytes, page.starts[at], into, 0, found);
-    return found;
+
+    /** Reads the memory that the next comparison needs. Call it before each. */
+    void fetch() {
+      if (low < high) {
+        high = Math.min(high, page.size());
+        fetched = page.bytes[page.starts[(low + high) >>> 1]] + page.children.length;
+      }
+    }
+
+    /** Makes one comparison, unless the search has ended, and says whether more are needed. */
+    boolean compare() {
+      if (low == high) {
+        return false;
+      }
+      int middle = (low + high) >>> 1;
+      // All bits are set if the middle key is after. A branch here would be guessed wrong half the
+      // time.
+      int after = -page.compare(middle, key, length) >> 31;
+      low += (middle + 1 - low) & ~after;
+      high += (middle - high) & after;
+      if (low == high && low > 0 && !page.isLeaf()) {
+        page = page.children[low - 1];
+        low = 0;
+        high = UNREAD;
+      }
+      return low < high;
+    }
+
+    /** Ends the search, and returns the found key's length, or 0 if there is none. */
+    int finish() {
+      do {
+        fetch();
+      } while (compare());
+      SortedKeys leaf = page;
+      page = EMPTY;
+      if (low == 0) {
+        return 0;
+      }
+      int found = leaf.starts[low] - leaf.starts[low - 1];
+      System.arraycopy(leaf.bytes, leaf.starts[low - 1], key, 0, found);
+      return found;
+    }
   }
 
   byte @Nullable [] first() {
@@ -137,13 +192,17 @@ final class SortedKeys {
     int low = 0;
     for (int high = size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(bytes, starts[middle], starts[middle + 1], key, 0, length) <= 0) {
-        low = middle + 1;
-      } else {
+      if (compare(middle, key, length) > 0) {
         high = middle;
+      } else {
+        low = middle + 1;
       }
     }
     return low - 1;
+  }
+
+  private int compare(int index, byte[] key, int length) {
+    return Arrays.compareUnsigned(bytes, starts[index], starts[index + 1], key, 0, length);
   }
 
   private static SortedKeys root(List<SortedKeys> pages) {

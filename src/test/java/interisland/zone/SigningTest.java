@@ -105,8 +105,9 @@ class SigningTest {
 
   private static Name atOrBefore(Zone zone, Name name) {
     byte[] owner = new byte[Name.MAX_BYTES];
-    byte[] scratch = new byte[Signing.SCRATCH_BYTES];
-    int length = zone.signing().atOrBefore(name.wire(), 0, name.length(), scratch, owner);
+    ChainSearch search = new ChainSearch();
+    search.start(zone.signing(), name.wire(), 0, name.length());
+    int length = search.finish(owner);
     return length == 0 ? null : Name.fromWire(owner);
   }
 

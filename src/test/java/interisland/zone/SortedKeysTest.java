@@ -44,9 +44,12 @@ class SortedKeysTest {
   private void assertEqual(SortedKeys keys, NavigableSet<byte[]> model) {
     assertThat(keys.first()).isEqualTo(model.isEmpty() ? null : model.first());
     byte[] found = new byte[3];
+    SortedKeys.Search search = new SortedKeys.Search(found);
     for (int i = 0; i < 2000; i++) {
       byte[] key = key();
-      int length = keys.floor(key, key.length, found);
+      System.arraycopy(key, 0, found, 0, key.length);
+      search.start(keys, key.length);
+      int length = search.finish();
       assertThat(length == 0 ? null : Arrays.copyOf(found, length)).isEqualTo(model.floor(key));
     }
   }

@@ -1,6 +1,9 @@
 package interisland.zone.lookup;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import interisland.dns.Name;
+import interisland.dns.Wire;
 import interisland.zone.Signing;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -10,7 +13,9 @@ import java.security.NoSuchAlgorithmException;
 final class Nsec3Names {
   private static final int HASH_BYTES = 20;
   private static final int DIGIT_BITS = 5;
-  private static final int LABEL_BYTES = HASH_BYTES * Byte.SIZE / DIGIT_BITS;
+  private static final byte[] DIGITS = "0123456789abcdefghijklmnopqrstuv".getBytes(US_ASCII);
+
+  static final int LABEL_BYTES = HASH_BYTES * Byte.SIZE / DIGIT_BITS;
 
   /** The last name made. It has room for any apex, though no chain fits under a very long one. */
   final byte[] name = new byte[1 + LABEL_BYTES + Name.MAX_BYTES];
@@ -34,10 +39,11 @@ final class Nsec3Names {
     }
     int at = 0;
     name[at++] = LABEL_BYTES;
-    for (int i = 0, bits = 0, held = 0; i < HASH_BYTES; i++) {
-      bits = bits << Byte.SIZE | (hash[i] & 0xff);
-      for (held += Byte.SIZE; held >= DIGIT_BITS; held -= DIGIT_BITS) {
-        name[at++] = (byte) Character.forDigit(bits >>> (held - DIGIT_BITS) & 31, 32);
+    // Each five bytes make eight digits.
+    for (int i = 0; i < HASH_BYTES; i += DIGIT_BITS) {
+      long bits = (long) Wire.u32(hash, i) << Byte.SIZE | (hash[i + Integer.BYTES] & 0xff);
+      for (int digit = Byte.SIZE - 1; digit >= 0; digit--) {
+        name[at++] = DIGITS[(int) (bits >>> (digit * DIGIT_BITS)) & 31];
       }
     }
     System.arraycopy(apex.wire(), 0, name, at, apex.length());

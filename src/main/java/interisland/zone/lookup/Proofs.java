@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.zone.ChainSearch;
 import interisland.zone.Signing;
 import interisland.zone.Zone;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -17,8 +18,14 @@ import org.xbill.DNS.Type;
  * again.
  */
 final class Proofs {
-  private final Nsec3Names hashed = new Nsec3Names();
-  private final byte[] scratch = new byte[Signing.SCRATCH_BYTES];
+  private static final int KEPT_OWNERS = 64;
+
+  private final Nsec3Names hasher = new Nsec3Names();
+  private final ChainSearch search = new ChainSearch();
+
+  /** Recent results, by the name's hash. Most denials in a zone share an encloser and wildcard. */
+  private final @Nullable ProofOwner[] kept = new ProofOwner[KEPT_OWNERS];
+
   private final byte[] wildcard = new byte[Name.MAX_BYTES];
 
   /** The records gathered, and after them steps to use again. */
@@ -29,8 +36,11 @@ final class Proofs {
 
   private int count;
   private int maxReplyBytes;
+  private @Nullable ProofOwner prefetched;
 
-  void start(int replyBytes) {
+  /** Starts a reply, for which one record may have been found already. */
+  void start(int replyBytes, @Nullable ProofOwner guess) {
+    prefetched = guess;
     count = 0;
     carried.clear();
     maxReplyBytes = replyBytes;
@@ -43,7 +53,7 @@ final class Proofs {
     }
     int encloser = step.node.isWildcard() && step.node.ownerOffset() == 0 ? encloser(step) : 0;
     if (encloser > 0) {
-      int from = isHashed(step) ? nextCloser(step, encloser) : 0;
+      int from = isHashed(step) ? nextCloser(step.name, encloser) : 0;
       add(step, step.name, from, step.length, false);
     }
   }
@@ -119,7 +129,7 @@ final class Proofs {
       proven += step.name[proven] + 1;
     }
     if (proven > from) {
-      add(step, step.name, nextCloser(step, proven), step.length, false);
+      add(step, step.name, nextCloser(step.name, proven), step.length, false);
     }
     return proven;
   }
@@ -128,28 +138,20 @@ final class Proofs {
   private boolean add(ChainStep step, byte[] name, int from, int to, boolean mustMatch) {
     Zone zone = requireNonNull(step.zone);
     Signing signing = requireNonNull(zone.signing());
-    Signing.Hashing hashing = signing.hashing();
-    ChainStep link = spare();
-    int length;
-    if (hashing == null) {
-      length = signing.atOrBefore(name, from, to, scratch, link.name);
-    } else {
-      int end = hashed.make(hashing, zone.apex(), name, from, to);
-      length = signing.atOrBefore(hashed.name, 0, end, scratch, link.name);
-      if (mustMatch && !Arrays.equals(hashed.name, 0, end, link.name, 0, length)) {
-        return false;
-      }
-    }
-    if (length == 0) {
+    ProofOwner proof = find(signing, name, from, to);
+    int length = proof.ownerLength;
+    if (length == 0 || (mustMatch && !proof.matchesHash())) {
       return false;
     }
-    link.start(length, Name.hash(link.name, 0, length));
+    ChainStep link = spare();
+    System.arraycopy(proof.owner, 0, link.name, 0, length);
+    link.start(length, proof.ownerHash);
     for (int i = 0; i < count; i++) {
       if (link.hasNameOf(found.get(i)) && zone.equals(found.get(i).zone)) {
         return true;
       }
     }
-    int type = hashing == null ? Type.NSEC : Type.NSEC3;
+    int type = signing.hashing() == null ? Type.NSEC : Type.NSEC3;
     link.node.readFor(type, maxReplyBytes);
     if (!zone.read(link.name, length, link.hash, link.node) || !link.select(type)) {
       throw new IllegalStateException("the index of " + zone.apex() + " lists " + link.toName());
@@ -157,6 +159,25 @@ final class Proofs {
     link.zone = zone;
     count++;
     return true;
+  }
+
+  private ProofOwner find(Signing signing, byte[] name, int from, int to) {
+    if (prefetched != null && prefetched.isFor(signing, name, from, to)) {
+      return prefetched;
+    }
+    // Wildcards have the odd places, so that one never pushes out its own encloser.
+    int parity = name[from] == 1 && name[from + 1] == '*' ? 1 : 0;
+    int place = ((int) Name.hash(name, from, to - from) & (KEPT_OWNERS - 2)) | parity;
+    ProofOwner proof = kept[place];
+    if (proof == null) {
+      proof = new ProofOwner();
+      kept[place] = proof;
+    }
+    if (!proof.isFor(signing, name, from, to)) {
+      proof.start(signing, name, from, to, hasher, search);
+      proof.finish(signing, search);
+    }
+    return proof;
   }
 
   private int encloser(ChainStep step) {
@@ -173,10 +194,10 @@ final class Proofs {
   }
 
   /** Where the name starts that is one label longer than an ancestor. */
-  private static int nextCloser(ChainStep step, int ancestor) {
+  static int nextCloser(byte[] name, int ancestor) {
     int at = 0;
-    while (at + step.name[at] + 1 < ancestor) {
-      at += step.name[at] + 1;
+    while (at + name[at] + 1 < ancestor) {
+      at += name[at] + 1;
     }
     return at;
   }

@@ -48,7 +48,7 @@ public final class ProvedVerdicts {
       case EXISTS, ABSENT -> {
         proofs.ofAnswer(step);
         proofs.emit(into(records, owner, FOR_ANSWER), Integer.MAX_VALUE);
-        proofs.start(0);
+        proofs.start(0, null);
         proofs.ofDenial(step);
       }
       case DELEGATED -> {

@@ -63,6 +63,9 @@ public final class Query {
   /** The zone around the name, if {@link Responder#warm} has found one, until it is answered. */
   @Nullable Zone zone;
 
+  /** What {@link ProofPrefetcher} last found for this object, perhaps for an earlier question. */
+  @Nullable ProofOwner proof;
+
   int id;
   int flags;
   int type;

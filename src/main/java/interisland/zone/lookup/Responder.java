@@ -41,6 +41,7 @@ public final class Responder {
   private final Prefetcher prefetcher = new Prefetcher();
   private final Walk walk;
   private final ResponseWriter out;
+  private @Nullable ProofPrefetcher proofPrefetcher;
   private long staleSeconds = -1;
   private byte[] staleText = {};
 
@@ -62,14 +63,22 @@ public final class Responder {
     if (count < 2) {
       return;
     }
+    boolean proving = false;
     for (int i = 0; i < count; i++) {
       Zone zone = zones.enclosing(batch[i].name, 0, batch[i].nameLength);
       batch[i].zone = zone;
       if (zone != null) {
         prefetcher.add(zone, batch[i].hash);
+        proving |= batch[i].dnssecOk && zone.signing() != null;
       }
     }
     prefetcher.fetch();
+    if (proving) {
+      if (proofPrefetcher == null) {
+        proofPrefetcher = new ProofPrefetcher(prefetcher);
+      }
+      proofPrefetcher.fetch(batch, count);
+    }
   }
 
   public Outcome respond(Zones zones, Query query, long now) {
@@ -81,6 +90,9 @@ public final class Responder {
     }
     walk.limitTo(query.maxReplyBytes);
     walk.prove(query.dnssecOk);
+    if (query.proof != null) {
+      walk.offer(query.proof);
+    }
     walk.ask(query.name, query.nameLength, query.hash, around);
     try {
       Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);

@@ -60,6 +60,7 @@ final class Walk {
   private long now;
   private int maxReplyBytes;
   private boolean proving;
+  private @Nullable ProofOwner prefetched;
 
   /** Made when first needed, as most walks are for one lookup without proofs. */
   private @Nullable Proofs gatherer;
@@ -81,6 +82,11 @@ final class Walk {
   /** Sets whether the sections have the signatures and proofs of signed zones. */
   void prove(boolean wanted) {
     proving = wanted;
+  }
+
+  /** Offers a record of a proof that has been found ahead of time. It is used only if it fits. */
+  void offer(ProofOwner proof) {
+    prefetched = proof;
   }
 
   /** The zone around the name may be given, to save finding it again. */
@@ -291,7 +297,7 @@ final class Walk {
     if (gatherer == null) {
       gatherer = new Proofs();
     }
-    gatherer.start(maxReplyBytes);
+    gatherer.start(maxReplyBytes, prefetched);
     return gatherer;
   }
 

@@ -17,13 +17,13 @@ import org.xbill.DNS.utils.base32;
 /**
  * Makes the records that a signer would add to a zone. The chain is whole; no signature is real.
  */
-enum MockSigner {
+public enum MockSigner {
   UNSIGNED,
   NSEC,
   NSEC3,
   OPT_OUT;
 
-  Set<Rr> sign(Name apex, List<Rr> records, int serial) {
+  public Set<Rr> sign(Name apex, List<Rr> records, int serial) {
     Set<Rr> added = new TreeSet<>();
     if (this == UNSIGNED) {
       return added;
