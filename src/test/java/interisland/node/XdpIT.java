@@ -123,8 +123,21 @@ class XdpIT {
 
   @ParameterizedTest
   @ValueSource(strings = {SECOND_IPV4, IPV6})
-  void aReplyThatMightNeedFragmentsLeavesByTheSocket(String gateway) {
-    assertPath(dig(gateway, "+ignore", "large.earth", "TXT"), "x".repeat(250), 0, 1);
+  void aLargeReplyGoesRoundTheStackToo(String gateway) {
+    assertPath(dig(gateway, "+ignore", "large.earth", "TXT"), "x".repeat(250), 0, 0);
+  }
+
+  @Test
+  void aReplyThatTheInterfaceCannotCarryWholeLeavesByTheSocket() throws Exception {
+    killAndAwaitNoFilter();
+    script(server, "ip link set near mtu 1000");
+    startAndAwaitAt(SECOND_IPV4);
+    Seen seen = dig(SECOND_IPV4, "+ignore", "large.earth", "TXT");
+    killAndAwaitNoFilter();
+    // The interface lost its IPv6 addresses while it was too narrow for them.
+    script(server, "ip link set near mtu 1500; ip address add fd09::1/64 dev near nodad");
+    start();
+    assertPath(seen, "x".repeat(250), 0, 1);
   }
 
   @ParameterizedTest
@@ -181,8 +194,7 @@ class XdpIT {
 
   @Test
   void aGatewayWithoutThePrivilegesSaysWhatItNeedsAndAKilledOneLeavesNoFilter() throws Exception {
-    kill();
-    eventually(() -> assertThat(script(server, "ip link show near")).doesNotContain("xdp"));
+    killAndAwaitNoFilter();
     Shell.Result refused = Shell.run(command("+net_bind_service"));
     assertThat(refused.status()).isNotZero();
     assertThat(refused.err()).contains("cannot use AF_XDP on near", "CAP_BPF");
@@ -197,6 +209,11 @@ class XdpIT {
         .doesNotContain("no interface");
     assertThat(Shell.run(client, Shell.LAUNCHER, "check", config).ok())
         .contains("no interface near");
+  }
+
+  private void killAndAwaitNoFilter() throws InterruptedException {
+    kill();
+    eventually(() -> assertThat(script(server, "ip link show near")).doesNotContain("xdp"));
   }
 
   private static void assertPath(Seen seen, String text, long in, long out) {
@@ -224,12 +241,16 @@ class XdpIT {
   }
 
   private void start() throws IOException {
+    startAndAwaitAt(IPV6);
+  }
+
+  private void startAndAwaitAt(String gateway) throws IOException {
     nodes.add(
         new ProcessBuilder(command(NEEDED))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("log").toFile()))
             .start());
-    eventually(() -> assertThat(dig(IPV6, "+tcp", "a.earth", "TXT").text()).contains("\"any\""));
+    eventually(() -> assertThat(dig(gateway, "+tcp", "a.earth", "TXT").text()).contains("\"any\""));
   }
 
   private List<String> command(String capabilities) {

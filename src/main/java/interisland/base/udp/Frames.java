@@ -7,6 +7,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.function.IntSupplier;
 
 /**
  * Turns the Ethernet frames that {@link XdpFilter} takes into a batch's datagrams, and its replies
@@ -15,6 +16,12 @@ import java.lang.foreign.ValueLayout;
 final class Frames {
   /** Room for the longest name, with EDNS and a cookie, over IPv6. */
   static final int MAX_QUERY_FRAME_BYTES = 448;
+
+  /** The packet that every IPv6 path carries whole. */
+  static final int MAX_REPLY_PACKET_BYTES = 1280;
+
+  /** What such a packet holds beside its headers. */
+  static final int MAX_REPLY_BYTES = 1232;
 
   static final int SOURCE_STATION = 6;
   static final int ETHER_TYPE = 12;
@@ -88,10 +95,17 @@ final class Frames {
   /**
    * Writes a slot's reply as a frame for the station that its query came from.
    *
+   * @param ids used for an IPv4 reply that is too large for some paths, and so allows fragments
    * @return the frame's length
    */
   static int write(
-      DatagramBatch batch, int slot, long ownStation, int port, MemorySegment memory, long frame) {
+      DatagramBatch batch,
+      int slot,
+      long ownStation,
+      int port,
+      IntSupplier ids,
+      MemorySegment memory,
+      long frame) {
     boolean ipv4 = batch.isIpv4(slot);
     int source = ipv4 ? IPV4_SOURCE : IPV6_SOURCE;
     int udp = ipv4 ? IPV4_UDP : IPV6_UDP;
@@ -105,11 +119,15 @@ final class Frames {
     if (ipv4) {
       long start = (long) IPV4_WITHOUT_OPTIONS << 24 | (udp - IP + length);
       int hops = HOPS << 8 | PROTOCOL_UDP;
-      memory.set(LONG, frame + IP, start << Integer.SIZE | DO_NOT_FRAGMENT);
+      long idAndFlags =
+          batch.replyLength(slot) <= SharedPort.MAX_UNFRAGMENTED_BYTES
+              ? DO_NOT_FRAGMENT
+              : (long) ids.getAsInt() << Short.SIZE;
+      memory.set(LONG, frame + IP, start << Integer.SIZE | idAndFlags);
       memory.set(
           INT,
           frame + IPV4_HOPS,
-          hops << Short.SIZE | (SOUND - fold(start + DO_NOT_FRAGMENT + hops + addresses)));
+          hops << Short.SIZE | (SOUND - fold(start + idAndFlags + hops + addresses)));
     } else {
       memory.set(LONG, frame + IP, 6L << 60 | (long) length << 16 | PROTOCOL_UDP << 8 | HOPS);
     }

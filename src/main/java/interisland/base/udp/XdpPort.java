@@ -75,7 +75,9 @@ public final class XdpPort implements AutoCloseable {
     int frames = Math.max(LEAST_WAITING_IN_A_QUEUE, Integer.highestOneBit(WAITING_QUERIES / count));
     for (int queue = 0; queue < count; queue++) {
       int socket = keep(Linux.call("socket", Linux.AF_XDP, Linux.SOCK_RAW_CLOEXEC, 0));
-      queues.add(new XdpQueue(socket, frames, new BigInteger(1, station).longValue(), port));
+      queues.add(
+          new XdpQueue(
+              socket, frames, new BigInteger(1, station).longValue(), port, device.getMTU()));
       queues.getLast().bind(device.getIndex(), queue);
     }
     int map = keep(Bpf.socketMap(queues.stream().mapToInt(queue -> queue.descriptor).toArray()));

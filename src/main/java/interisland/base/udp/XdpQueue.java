@@ -33,11 +33,12 @@ final class XdpQueue {
   private static final int REPLY_FRAMES = 1024;
 
   /** An odd number of cache lines, as is the stride of queries. */
-  private static final int REPLY_STRIDE = 704;
+  private static final int REPLY_STRIDE = 1344;
 
   final int descriptor;
   private final long station;
   private final int port;
+  private final int maxReplyBytes;
 
   /** The frames of replies, and then those of queries. */
   private final MemorySegment memory;
@@ -47,18 +48,23 @@ final class XdpQueue {
 
   private final XdpRing toFill;
 
-  /** Its lock also guards {@link #sent} and the free frames. */
+  /** Its lock also guards {@link #sent}, the IDs and the free frames. */
   private final XdpRing toSend;
 
   private final XdpRing sent;
   private final long[] freeFrames = new long[REPLY_FRAMES];
+  private final PacketIds ids = new PacketIds();
   private int free;
 
   /** Takes over a new AF_XDP socket, in which this many queries may wait. */
-  XdpQueue(int descriptor, int queryFrames, long station, int port) throws IOException {
+  XdpQueue(int descriptor, int queryFrames, long station, int port, int mtu) throws IOException {
     this.descriptor = descriptor;
     this.station = station;
     this.port = port;
+    maxReplyBytes =
+        mtu >= Frames.MAX_REPLY_PACKET_BYTES
+            ? Frames.MAX_REPLY_BYTES
+            : SharedPort.MAX_UNFRAGMENTED_BYTES;
     long firstQuery = (long) REPLY_FRAMES * REPLY_STRIDE;
     long bytes = firstQuery + (long) queryFrames * Frames.MAX_QUERY_FRAME_BYTES + CHUNK_BYTES;
     int page = Linux.call("getpagesize");
@@ -131,7 +137,8 @@ final class XdpQueue {
 
   /**
    * Sends the replies to queries that came as frames, and takes them out of the batch. It leaves
-   * those that might need fragments, and those for which it has no frame free.
+   * those that this host might have to cut into fragments, and those for which it has no frame
+   * free.
    */
   void sendReplies(DatagramBatch batch) {
     synchronized (toSend) {
@@ -139,10 +146,10 @@ final class XdpQueue {
       int next = toSend.produced();
       for (int slot = batch.nextReply(0); slot >= 0 && free > 0; slot = batch.nextReply(slot + 1)) {
         if (batch.station(slot) != DatagramBatch.NO_STATION
-            && batch.replyLength(slot) <= SharedPort.MAX_UNFRAGMENTED_BYTES) {
+            && batch.replyLength(slot) <= maxReplyBytes) {
           long frame = freeFrames[--free];
           toSend.setAddress(next, frame);
-          toSend.setLength(next++, Frames.write(batch, slot, station, port, memory, frame));
+          toSend.setLength(next++, Frames.write(batch, slot, station, port, ids, memory, frame));
           batch.forgetReply(slot);
         }
       }

@@ -16,9 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FramesTest {
   private static final long CLIENT = 0x0200_0000_0002L;
   private static final long SERVER = 0xfe00_0000_0001L;
+  private static final int PACKET_ID = 0xfe12;
 
   private final Random random = new Random(1);
-  private final DatagramBatch batch = new DatagramBatch(1, 600);
+  private final DatagramBatch batch = new DatagramBatch(1, Frames.MAX_REPLY_BYTES);
 
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
@@ -34,10 +35,11 @@ class FramesTest {
       assertThat(batch.envelope(0).remote())
           .isEqualTo(new InetSocketAddress(InetAddress.getByAddress(client), port));
 
-      byte[] reply = bytes(round % (SharedPort.MAX_UNFRAGMENTED_BYTES + 1));
+      byte[] reply = bytes(round % (Frames.MAX_REPLY_BYTES + 1));
       batch.reply(0, reply, reply.length);
-      byte[] memory = bytes(700);
-      int length = Frames.write(batch, 0, SERVER, 53, MemorySegment.ofArray(memory), 0);
+      byte[] memory = bytes(1344);
+      int length =
+          Frames.write(batch, 0, SERVER, 53, () -> PACKET_ID, MemorySegment.ofArray(memory), 0);
       assertThat(Arrays.copyOf(memory, length))
           .isEqualTo(frame(SERVER, CLIENT, server, client, 53, port, reply));
     }
@@ -88,7 +90,8 @@ class FramesTest {
     ByteBuffer out = ByteBuffer.allocate(udp + length);
     out.putLong(to << 16).position(6).putLong(from << 16 | (ipv4 ? 0x0800 : 0x86dd));
     if (ipv4) {
-      out.putInt(0x4500_0014 + length).putInt(0x4000).putInt(0x4011_0000);
+      int idAndFlags = 20 + length > 576 ? PACKET_ID << 16 : 0x4000;
+      out.putInt(0x4500_0014 + length).putInt(idAndFlags).putInt(0x4011_0000);
     } else {
       out.putInt(0x6000_0000).putShort(length).putShort((short) 0x1140);
     }
