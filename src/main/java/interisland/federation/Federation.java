@@ -24,17 +24,25 @@ import org.jspecify.annotations.Nullable;
  * @param versions for each subject of the directory that has changed since the founding, its
  *     version
  * @param titles the suffixes that have been offered or moved, in order
+ * @param excerpt null if this is the whole federation
  */
 public record Federation(
     List<Party> parties,
     List<Contact> contacts,
     Map<String, Long> versions,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Title> titles) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Title> titles,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt) {
   public static final long MAX_VERSION = 1L << 53;
 
   /** A stored federation leaves out its titles if it has none. */
   public Federation {
     titles = Objects.requireNonNullElse(titles, List.of());
+  }
+
+  /** A whole federation. */
+  public Federation(
+      List<Party> parties, List<Contact> contacts, Map<String, Long> versions, List<Title> titles) {
+    this(parties, contacts, versions, titles, null);
   }
 
   /** A federation in which no suffix has moved. */
@@ -71,7 +79,16 @@ public record Federation(
         parties.stream().map(party -> party.equals(first) ? marked : party).toList(),
         contacts,
         versions,
-        titles);
+        titles,
+        excerpt);
+  }
+
+  public Federation withExcerpt(@Nullable Excerpt other) {
+    return new Federation(parties, contacts, versions, titles, other);
+  }
+
+  public Federation withContacts(List<Contact> others) {
+    return new Federation(parties, others, versions, titles, excerpt);
   }
 
   public boolean isIsland(String name) {
@@ -88,7 +105,7 @@ public record Federation(
     SortedMap<Name, Title> merged = new TreeMap<>();
     Stream.concat(titles.stream(), others.stream())
         .forEach(title -> merged.merge(title.suffix(), title, Title::merge));
-    return new Federation(parties, contacts, versions, List.copyOf(merged.values()));
+    return new Federation(parties, contacts, versions, List.copyOf(merged.values()), excerpt);
   }
 
   /** Who holds each suffix. The caller should keep the result, which is built anew each time. */

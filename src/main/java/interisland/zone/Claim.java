@@ -16,7 +16,14 @@ public record Claim(Name suffix, String island, State state) {
     /** The name's zone is between two origins. It misses, and there is nobody to ask yet. */
     AWAITED,
     /** As {@link #LISTED}, but that island's root or {@code arpa} zone may have the name. */
-    MERGED
+    MERGED,
+    /**
+     * A site that is not known here may hold the name. It misses, and the directory is asked. The
+     * suffix itself is under no claim.
+     */
+    AREA,
+    /** The name is in an area, but is known to be under no claim. */
+    VACANT
   }
 
   public Claim(Name suffix, String island, boolean listed) {
@@ -32,6 +39,20 @@ public record Claim(Name suffix, String island, State state) {
   }
 
   public boolean awaited() {
-    return state == State.AWAITED;
+    return state == State.AWAITED || state == State.AREA;
+  }
+
+  /** Whether a zone above the suffix ends here. Only a local zone can be above an area. */
+  boolean cuts() {
+    return state != State.AREA && state != State.VACANT;
+  }
+
+  /** The suffix whose deed would settle an awaited name. */
+  public Name suffixToSettle(Name name) {
+    Name child = name;
+    while (state == State.AREA && !child.parent().equals(suffix)) {
+      child = child.parent();
+    }
+    return state == State.AREA ? child : suffix;
   }
 }

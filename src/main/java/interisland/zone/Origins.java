@@ -13,7 +13,13 @@ import java.util.TreeMap;
 record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   /** In the order of their stored codes. */
   private static final List<Claim.State> STATES =
-      List.of(Claim.State.UNLISTED, Claim.State.LISTED, Claim.State.AWAITED, Claim.State.MERGED);
+      List.of(
+          Claim.State.UNLISTED,
+          Claim.State.LISTED,
+          Claim.State.AWAITED,
+          Claim.State.MERGED,
+          Claim.State.AREA,
+          Claim.State.VACANT);
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());

@@ -29,7 +29,7 @@ final class TableZones implements Zones {
   public @Nullable Zone enclosing(byte[] name, int from, int to) {
     for (int at = from; at < to; at += name[at] + 1) {
       Zone zone = zones.get(name, at, to);
-      if (zone != null || claims.get(name, at, to) != null) {
+      if (zone != null || (claims.get(name, at, to) instanceof Claim claim && claim.cuts())) {
         return zone;
       }
     }
@@ -38,11 +38,13 @@ final class TableZones implements Zones {
 
   @Override
   public @Nullable Claim claim(byte[] name, int from, int to) {
-    Claim claim = null;
-    for (int at = from; at < to && claim == null; at += name[at] + 1) {
-      claim = claims.get(name, at, to);
+    for (int at = from; at < to; at += name[at] + 1) {
+      Claim claim = claims.get(name, at, to);
+      if (claim != null) {
+        return claim.cuts() || (claim.state() == Claim.State.AREA && at > from) ? claim : null;
+      }
     }
-    return claim;
+    return null;
   }
 
   @Override

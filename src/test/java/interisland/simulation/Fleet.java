@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
@@ -55,14 +56,17 @@ final class Fleet {
             List.of(ZonePattern.of("*.fleet.")),
             false));
     for (int i = 0; i < size; i++) {
-      sketchSite(blueprint);
+      sketchSite(blueprint, anyName());
     }
     world = new World(blueprint, seed).start();
     sites.addAll(world.sites().subList(1, size + 1));
   }
 
-  private void sketchSite(Blueprint blueprint) {
-    String name = "s" + Long.toString(random.nextLong(1L << 40), 36);
+  private String anyName() {
+    return "s" + Long.toString(random.nextLong(1L << 40), 36);
+  }
+
+  private void sketchSite(Blueprint blueprint, String name) {
     long rate = RATES.get(rates.size() % RATES.size());
     rates.put(name, rate);
     blueprint
@@ -102,8 +106,12 @@ final class Fleet {
 
   /** Adds a site at headquarters, and then founds and starts it. */
   Site join() {
+    return join(anyName());
+  }
+
+  Site join(String name) {
     Blueprint part = new Blueprint();
-    sketchSite(part);
+    sketchSite(part, name);
     Blueprint.Island island = part.islands.getFirst();
     var hq = leader().gateway().island();
     List<String> keys = List.of(CheapCurves.key(island.name()).publicKey().text());
@@ -114,7 +122,7 @@ final class Fleet {
     Site site = world.add(island);
     world.await(hq.state().propose(new DirectoryCommand.AddSite(party, link, "192.0.2.1:4556")));
     world.await(hq.state().propose(new FeedCommand.Convey()));
-    site.found(site.genesis(hq.directory().federation()), List.of());
+    site.found(site.genesis(hq.directory().excerptOf(site.name())), List.of());
     site.machines().getFirst().start();
     sites.add(site);
     return site;
@@ -123,6 +131,20 @@ final class Fleet {
   void cutOff(Site site, boolean down) {
     world.space.direction(HQ, site.name()).down = down;
     world.space.direction(site.name(), HQ).down = down;
+  }
+
+  static Machine gateway(Site site) {
+    return site.machines().getFirst();
+  }
+
+  /** Gives an order at an island, and waits until it is applied. */
+  void order(Site site, Command<?> command) {
+    Machine machine = site.name().equals(HQ) ? leader() : gateway(site);
+    world.await(machine.gateway().island().state().propose(command));
+  }
+
+  static boolean knows(Site site, Site other) {
+    return gateway(site).gateway().island().directory().federation().isIsland(other.name());
   }
 
   /** What both directions of a site's link have been offered so far. */

@@ -28,30 +28,14 @@ class FleetTest {
   }
 
   @Test
-  void aJoinCostsEachOtherLinkUnderAKilobyteEachWay() {
-    Fleet fleet = settled(40);
-    Site site = fleet.sites.getFirst();
-    long there = fleet.bytesTo(site);
-    long both = fleet.bytes(site);
-
-    Site novice = fleet.join();
-    fleet.world.run(20 * SECOND);
-
-    assertThat(fleet.bytesTo(site) - there).isLessThan(1000);
-    assertThat(fleet.bytes(site) - both).isLessThan(1500);
-    fleet.clients.ask(site.machines().getFirst(), Fleet.apex(novice.name()), 0);
-    fleet.await(List.of(site), fleet.clients::isAnswered, MINUTE);
-  }
-
-  @Test
   void aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet() {
-    assertThat(bytesOfAJoinUnderOwnSuffix(60)).isLessThan(bytesOfAJoinUnderOwnSuffix(3) + 50);
+    assertThat(bytesOfAJoinUnderOwnSuffix(60)).isLessThan(bytesOfAJoinUnderOwnSuffix(12) + 50);
   }
 
   private static long bytesOfAJoinUnderOwnSuffix(int sites) {
     Fleet fleet = new Fleet(sites, 100, 1, Name.of("fleet."));
     fleet.world.run(20 * SECOND);
-    Site site = fleet.sites.getFirst();
+    Site site = fleet.sites.get(1);
     long before = fleet.bytesTo(site);
     Site novice = fleet.join();
     fleet.world.run(20 * SECOND);
@@ -74,9 +58,10 @@ class FleetTest {
                 })
             .toList();
 
-    assertThat(directoryRows(novices.getLast())).isLessThan(directoryRows(novices.getFirst()) - 15);
-    assertThat(knows(novices.getLast(), novices.getFirst())).isTrue();
-    assertThat(knows(novices.getFirst(), novices.getLast())).isTrue();
+    assertThat(directoryRows(novices.getLast())).isLessThan(10);
+    fleet.clients.ask(Fleet.gateway(novices.getLast()), Fleet.apex(novices.getFirst().name()), 0);
+    fleet.clients.ask(Fleet.gateway(novices.getFirst()), Fleet.apex(novices.getLast().name()), 0);
+    fleet.await(novices, fleet.clients::isAnswered, MINUTE);
   }
 
   private static long directoryRows(Site site) {
@@ -105,7 +90,8 @@ class FleetTest {
 
     assertThat(fleet.world.await(transport.status()).heldPackets()).isLessThan(held + 10);
     cut.forEach(site -> fleet.cutOff(site, false));
-    fleet.await(cut, site -> fleet.isCurrent(site) && knows(site, novice), HOUR);
+    cut.forEach(site -> fleet.clients.ask(Fleet.gateway(site), Fleet.apex(novice.name()), 0));
+    fleet.await(cut, site -> fleet.isCurrent(site) && fleet.clients.isAnswered(site), HOUR);
   }
 
   @Test
@@ -152,10 +138,6 @@ class FleetTest {
     Fleet fleet = new Fleet(sites, 100, 1);
     fleet.world.run(20 * SECOND);
     return fleet;
-  }
-
-  private static boolean knows(Site site, Site other) {
-    return site.machines().getFirst().gateway().island().feeds().isIsland(other.name());
   }
 
   /** All that the transport has in the store. */

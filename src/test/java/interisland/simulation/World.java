@@ -7,6 +7,7 @@ import interisland.base.time.Scheduler;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dtn.bundle.Bundle;
+import interisland.dtn.directory.Excerpts;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.CheapCurves;
@@ -76,7 +77,11 @@ public final class World {
             List.copyOf(parties), blueprint.contacts.stream().map(NoisyContact::contact).toList());
     blueprint.islands.forEach(island -> sites.put(island.name(), new Site(this, island)));
     blueprint.relays.forEach(relay -> relays.put(relay, new Orbiter(this, relay, federation)));
-    List<Genesis> all = sites.values().stream().map(site -> site.genesis(federation)).toList();
+    Excerpts excerpts = new Excerpts(federation);
+    List<Genesis> all =
+        sites.values().stream()
+            .map(site -> site.genesis(excerpts.of(site.name(), site.blueprint.replicate())))
+            .toList();
     all.forEach(
         genesis -> site(genesis.island()).found(genesis, blueprint.seeded ? all : List.of()));
   }

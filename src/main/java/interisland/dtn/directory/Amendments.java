@@ -17,8 +17,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,14 +65,14 @@ final class Amendments {
           .removeIf(
               each -> Statement.Linked.isSubject(each.getKey()) && each.getValue() <= version);
     }
-    return new Federation(parties, contacts, versions, before.titles());
+    return new Federation(parties, contacts, versions, before.titles(), before.excerpt());
   }
 
   /** As {@link #apply}, for an operator's local order. Its plan replaces every link. */
   static Federation overrule(Federation before, Statement.Body body, long version) {
     Federation after = apply(before, body, version);
     return body instanceof Statement.Contacts(List<Contact> plan)
-        ? new Federation(after.parties(), List.copyOf(plan), after.versions(), after.titles())
+        ? after.withContacts(List.copyOf(plan))
         : after;
   }
 
@@ -162,7 +164,18 @@ final class Amendments {
                         party.keys(),
                         party.authority()))
             .toList();
-    return new Federation(parties, stated.contacts(), stated.versions(), stated.titles());
+    return new Federation(
+        parties, stated.contacts(), stated.versions(), stated.titles(), stated.excerpt());
+  }
+
+  /** What is in force: the {@link #settled} federation, less the contacts of absent parties. */
+  static Federation inForce(Federation stated) {
+    Set<String> names = stated.parties().stream().map(Party::name).collect(Collectors.toSet());
+    return settled(stated)
+        .withContacts(
+            stated.contacts().stream()
+                .filter(each -> names.contains(each.from()) && names.contains(each.to()))
+                .toList());
   }
 
   /** All that a federation says, with the parties' terms before their keys. */

@@ -7,6 +7,8 @@ import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
@@ -72,6 +74,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
   public void connect(Notices means) {
     notices = means;
     means.listen(packet -> gossip().receive(packet));
+    means.watchTransit((from, to) -> gossip().introduce(from, to, replica.time()));
   }
 
   /** Sets the first contents, at a founding. */
@@ -102,6 +105,34 @@ public final class Directory implements StateModule<DirectoryCommand> {
   /** Gives, once, the papers that have come with deeds to this island. Only in a command. */
   public Map<Deed, byte[]> takePapers() {
     return federationState().inbox.take();
+  }
+
+  /** What a site that has just been added here is to be founded from. */
+  public Federation excerptOf(String site) {
+    return Amendments.inForce(federationState().briefings.excerptOf(site));
+  }
+
+  /** Whether some site of this island's fleet may not know the party. */
+  public boolean mayBeUnknown(String party) {
+    return federationState().briefings.mayBeUnknown(party);
+  }
+
+  /**
+   * If this island holds an excerpt, asks its headquarters who holds a name, and says whether the
+   * answer is still to come. Only in a command.
+   */
+  public boolean inquire(Name name) {
+    return gossip().wishes.ask(name);
+  }
+
+  /** The names that headquarters has answered for. It keeps this island told of their holders. */
+  public Set<Name> answered() {
+    return gossip().wishes.answered();
+  }
+
+  /** Has an excerpt include every site whose zones these may choose. Only in a command. */
+  public void watch(List<ZonePattern> patterns) {
+    gossip().wishes.watch(patterns);
   }
 
   public AddressBook addresses() {
@@ -157,6 +188,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
       case DirectoryCommand.Retire(boolean force) -> rotation().retire(force);
       case DirectoryCommand.Tend(List<String> parties) -> {
         rotation().advance(replica.elapsed());
+        gossip().wish();
         parties.forEach(party -> gossip().send(party, replica.time()));
         return true;
       }
@@ -196,7 +228,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   private @Nullable DirectoryCommand due() {
     List<String> parties = gossip().due(replica.clock());
-    if (!parties.isEmpty() || rotation().isDue(replica.clock().elapsed())) {
+    if (!parties.isEmpty() || gossip().isWishDue() || rotation().isDue(replica.clock().elapsed())) {
       return new DirectoryCommand.Tend(parties);
     }
     List<String> silent = gossip().toRemind();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param retiresAt when the old key goes, once the party has switched
  * @param planVersion the mission time at which the plan was published, or 0 for a founding one
  * @param neighboursBehind those that have not confirmed every statement known here
+ * @param freeNumber the lowest node number that no party is known to have had
  */
 public record DirectoryStatus(
     String party,
@@ -21,4 +22,5 @@ public record DirectoryStatus(
     @Nullable String retiresAt,
     long planVersion,
     int parties,
-    List<String> neighboursBehind) {}
+    List<String> neighboursBehind,
+    long freeNumber) {}

@@ -10,6 +10,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dtn.link.Topology;
 import interisland.federation.Deed;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
@@ -63,6 +64,7 @@ final class FederationState {
   final Alarms alarms;
   final StatementLog log;
   final DeedInbox inbox;
+  final Briefings briefings;
   private final Curves curves;
   private final Runnable changed;
   private final Map<String, PartyKey> parsed;
@@ -100,15 +102,30 @@ final class FederationState {
     this.changed = changed;
     log = new StatementLog(store);
     inbox = new DeedInbox(store);
+    briefings = new Briefings(self, store, log, () -> latest().federation());
     byte[] saved = store.get(KEY);
     known = saved == null ? null : index(Cbor.decode(saved, Contents.class));
   }
 
   void found(Federation federation, List<PartyKey> own) {
+    requireNotAnothers(federation);
     save(
         requireSelf(
             new Contents(
                 federation.withAuthority(), own.stream().map(PartyKey::privateText).toList(), 0)));
+  }
+
+  /**
+   * Refuses the export of a site that knows only a part of the federation, unless we are that site.
+   */
+  void requireNotAnothers(Federation file) {
+    Excerpt excerpt = file.excerpt();
+    if (excerpt != null && !excerpt.site().equals(self)) {
+      throw Refusal.invalid(
+          "this federation file has only what the site "
+              + excerpt.site()
+              + " knows. Use `interisland party export` at its headquarters");
+    }
   }
 
   void replace(Federation federation) {
@@ -168,6 +185,11 @@ final class FederationState {
                   .map(Party::name)
                   .collect(Collectors.joining(" or "))
               + ", or use --local to change only what this island knows");
+    }
+    if (federation().excerpt() != null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          self + " was a site, and waits for the whole directory from its headquarters");
     }
     // A party that has lost a suffix to a rival must not get it back when the rival gives it up.
     Set<Party> stated = new HashSet<>(contents().federation().parties());
@@ -248,6 +270,7 @@ final class FederationState {
    * statements that made them may be signed with a key that has since been retired.
    */
   void catchUp(List<Statement.Body> bodies, Federation export) {
+    requireNotAnothers(export);
     Contents next = withTitles(contents(), export.titles());
     List<Statement.Body> newer = Amendments.newer(next.federation(), export);
     for (Statement.Body body : newer) {
@@ -290,6 +313,13 @@ final class FederationState {
     if (store.get(provisional(subject)) != null) {
       store.delete(provisional(subject));
     }
+  }
+
+  /** Takes a briefing's part of the federation. The excerpt is null if nothing is now left out. */
+  void learn(Federation part, @Nullable Excerpt excerpt) {
+    Federation merged = Learning.merge(contents().federation(), part).withExcerpt(excerpt);
+    boolean sameKeys = merged.version(Statement.Keys.subjectOf(self)) == keysVersion(self);
+    save(requireSelf(new Contents(merged, contents().privateKeys(), sameKeys ? switchedAt() : 0)));
   }
 
   /** Takes the deeds and offers that are newer in an export. */
@@ -357,11 +387,15 @@ final class FederationState {
   List<Statement.Body> accept(String neighbour, List<Statement.Signed> statements) {
     List<Statement.Body> news = new ArrayList<>();
     for (Statement.Signed signed : statements) {
-      rejection(() -> accept(neighbour, signed, news))
-          .ifPresent(cause -> alarms.raise(REJECTED, neighbour, cause));
+      attempt(neighbour, () -> accept(neighbour, signed, news));
     }
     saveTaken();
     return news;
+  }
+
+  /** Runs a step on what a neighbour has sent, and raises an alarm if that cannot stand. */
+  void attempt(String neighbour, Runnable step) {
+    rejection(step).ifPresent(cause -> alarms.raise(REJECTED, neighbour, cause));
   }
 
   private void accept(String neighbour, Statement.Signed signed, List<Statement.Body> news) {
@@ -371,6 +405,10 @@ final class FederationState {
     if (logged && statement.parts().size() == 1) {
       return;
     }
+    if (isBeyondExcerpt(statement.issuer())) {
+      return;
+    }
+    Federation before = latest().federation();
     boolean routine = isRoutine(statement);
     if (!routine) {
       saveTaken();
@@ -390,14 +428,24 @@ final class FederationState {
     }
     // Even if we had it from a file, those behind us may not have.
     if (rejections.size() < statement.parts().size() && fault == null && !logged) {
-      log.append(statement, signed);
+      var audiences = briefings.prepare(before, latest().federation(), List.of(statement));
+      log.append(statement, signed, audiences.apply(statement));
     }
+  }
+
+  /** A neighbour may not know yet that this site holds an excerpt, and send it everything. */
+  private boolean isBeyondExcerpt(String party) {
+    Federation known = latest().federation();
+    return known.excerpt() != null && known.party(party) == null;
   }
 
   /** Throws if the statement is news and cannot stand. */
   private void take(
       String neighbour, Statement statement, @Nullable String fault, List<Statement.Body> news) {
     Statement.Body body = statement.body();
+    if (body instanceof Statement.Keys keys && isBeyondExcerpt(keys.name())) {
+      return;
+    }
     Predicate<Federation> isKnown = isKnown(statement);
     boolean replaces =
         statement.version() == body.versionIn(latest().federation())
@@ -458,7 +506,7 @@ final class FederationState {
                     });
   }
 
-  private boolean isAuthority(String name) {
+  boolean isAuthority(String name) {
     return federation().parties().stream()
         .anyMatch(party -> party.authority() && party.name().equals(name));
   }
@@ -552,8 +600,11 @@ final class FederationState {
   /** Signs with the keys as they were, which is how others know us. */
   private void issue(List<Statement> statements, Contents before) {
     Contents next = requireSelf(amended(before, statements));
-    joined(statements)
-        .forEach(statement -> log.append(statement, statement.sign(topology().keyring())));
+    List<Statement> joined = joined(statements);
+    var audiences = briefings.prepare(before.federation(), next.federation(), joined);
+    for (Statement statement : joined) {
+      log.append(statement, statement.sign(topology().keyring()), audiences.apply(statement));
+    }
     save(next);
   }
 
@@ -602,6 +653,7 @@ final class FederationState {
   private void save(Contents contents) {
     if (isFounded()) {
       RetiredKeys.record(store, contents().federation(), contents.federation());
+      RetiredNumbers.record(store, contents().federation(), contents.federation());
     }
     store.put(KEY, Cbor.encode(contents));
     known = index(contents);
@@ -612,10 +664,8 @@ final class FederationState {
     Federation stated = contents.federation();
     Map<String, List<String>> keys =
         stated.parties().stream().collect(Collectors.toMap(Party::name, Party::keys));
-    List<Contact> contacts =
-        stated.contacts().stream()
-            .filter(each -> keys.containsKey(each.from()) && keys.containsKey(each.to()))
-            .toList();
+    Federation inForce = Amendments.inForce(stated);
+    List<Contact> contacts = inForce.contacts();
     Known before = known;
     Routes routes =
         before != null && before.topology().federation().contacts().equals(contacts)
@@ -627,13 +677,7 @@ final class FederationState {
     if (before != null) {
       keyring.reuseAgreements(before.topology().keyring());
     }
-    return new Known(
-        contents,
-        new Topology(
-            new Federation(
-                Amendments.settled(stated).parties(), contacts, stated.versions(), stated.titles()),
-            routes,
-            keyring));
+    return new Known(contents, new Topology(inForce, routes, keyring));
   }
 
   private Contents contents() {

@@ -11,6 +11,7 @@ import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Topology;
+import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Routes;
 import interisland.federation.trust.Keyring;
@@ -66,7 +67,9 @@ final class Gossip {
   /** The longest step from one life to the next, in milliseconds of the clock: about 5 hours. */
   private static final long MAX_STRIDE = 1 << 24;
 
+  final Wishes wishes;
   private final FederationState federationState;
+  private final Briefings briefings;
   private final LongSupplier chance;
   private final Notices notices;
   private final Batches batches;
@@ -93,6 +96,8 @@ final class Gossip {
   Gossip(FederationState federationState, Notices notices, LongSupplier chance) {
     this.federationState = federationState;
     this.chance = chance;
+    briefings = federationState.briefings;
+    wishes = new Wishes(federationState);
     this.notices = notices;
     batches = new Batches(federationState.store);
     byte[] saved = federationState.store.get(LIFE);
@@ -169,7 +174,39 @@ final class Gossip {
   }
 
   private boolean isBehind(GossipState peer) {
-    return peer.has() < federationState.log.end();
+    return lacksAfter(peer, peer.has());
+  }
+
+  private boolean lacksAfter(GossipState peer, long position) {
+    return briefings.isOwed(peer.name)
+        || position < federationState.log.endFor(briefings.audiencesOf(peer.name));
+  }
+
+  /** Whether {@link #wish} should be called now. */
+  boolean isWishDue() {
+    String authority = wishes.authority();
+    return wishes.isDue(authority == null ? GossipState.NOTHING : peer(authority).has());
+  }
+
+  void wish() {
+    if (isWishDue()) {
+      wishes.write();
+      indexed = null;
+    }
+  }
+
+  /** A packet from one party is about to be passed on to another, which must know its key. */
+  void introduce(String writer, String reader, long now) {
+    if (briefings.introduce(writer, reader)) {
+      send(reader, now);
+    }
+  }
+
+  /** A briefing puts no other neighbour behind, so they need not all be looked at again. */
+  private void writeBriefing(String party) {
+    boolean current = behindAt == federationState.log.end();
+    briefings.write(party).forEach(other -> noteIfBehind(peer(other)));
+    behindAt = current ? federationState.log.end() : behindAt;
   }
 
   /** Parties that {@link #send} should be called for now. Many are looked at in turns. */
@@ -202,21 +239,30 @@ final class Gossip {
     Set<String> silent = notices.silent();
     reminded.keySet().retainAll(silent);
     return silent.stream()
-        .filter(name -> reminded.getOrDefault(name, 0L) < federationState.log.end())
-        .filter(name -> !notices.isOutOfReach(name) && notices.canReach(name))
+        .filter(name -> !notices.isOutOfReach(name) && needsReminder(name))
+        .filter(notices::canReach)
         .sorted()
         .limit(MAX_DUE)
         .toList();
   }
 
+  private boolean needsReminder(String name) {
+    return (briefings.isBriefed(name) && !reminded.containsKey(name))
+        || lacksAfter(peer(name), reminded.getOrDefault(name, 0L));
+  }
+
   /** Custody holds it until the neighbour has it, so it is not repeated. */
   void remind(String neighbour) {
+    briefings.oweAll(neighbour);
+    writeBriefing(neighbour);
+    noteIfBehind(peer(neighbour));
     Batches.cut(0, federationState.log.end(), lacking(peer(neighbour), 0))
         .forEach(fragment -> post(CustodyQueue.reminders(neighbour), fragment));
     reminded.put(neighbour, federationState.log.end());
   }
 
   void send(String party, long now) {
+    writeBriefing(party);
     GossipState peer = peer(party);
     boolean repeat = !hasNews(peer);
     if (neighbours().contains(party) && isBehind(peer)) {
@@ -245,7 +291,9 @@ final class Gossip {
   private void sendLog(GossipState peer, long from, long now) {
     StatementLog log = federationState.log;
     peer.hailed =
-        !peer.listening && log.exceeds(peer.has(), UNASKED_BYTES) && isNear(peer.name, now);
+        !peer.listening
+            && log.exceeds(briefings.audiencesOf(peer.name), peer.has(), UNASKED_BYTES)
+            && isNear(peer.name, now);
     peer.listening = false;
     peer.sent = peer.hailed ? from : log.end();
     long start = Math.max(0, from);
@@ -255,19 +303,19 @@ final class Gossip {
         .forEach(fragment -> post(peer.name, fragment));
   }
 
-  /** A new site is about to be founded from all that is known here. */
+  /** A new site is about to be founded from its excerpt of all that is known here. */
   void founds(String site) {
     GossipState peer = peer(site);
     peer.foundedAt = federationState.log.end();
+    briefings.open(site);
     save(peer);
   }
 
   private List<Statement.Signed> lacking(GossipState peer, long after) {
-    StatementLog log = federationState.log;
-    return Stream.concat(
-            log.between(after, peer.foundedAt).stream()
-                .filter(signed -> !(signed.read().body() instanceof Statement.Several)),
-            log.after(Math.max(after, peer.foundedAt)).stream())
+    return federationState
+        .log
+        .after(briefings.audiencesOf(peer.name), Math.max(after, peer.foundedAt))
+        .map(row -> briefings.itemFor(peer.name, row))
         .toList();
   }
 
@@ -319,6 +367,9 @@ final class Gossip {
           peer.hailed = false;
           peer.confirmed =
               Math.max(peer.confirmed, Math.min(ack.position(), federationState.log.end()));
+          if (briefings.sites().contains(peer.name)) {
+            federationState.log.dropAsides(peer.name, peer.confirmed);
+          }
         } else if (ack.theirLife() > life) {
           begin(after(ack.theirLife()), GossipState::restart);
         }
@@ -340,19 +391,58 @@ final class Gossip {
         batch.isPresent();
         batch = batches.take(peer.name, peer.read)) {
       boolean hadAll = !isBehind(peer);
-      for (Statement.Body news : federationState.accept(peer.name, batch.get().statements())) {
-        if (news instanceof Statement.Keys keys
-            && keys.keys().size() > 1
-            && !keys.name().equals(federationState.self)) {
-          answerKeys(keys.name());
-        }
-      }
-      peer.gave = hadAll ? federationState.log.end() : peer.gave;
+      take(peer, batch.get());
+      // What a briefed site gives can add a briefing to the log, which it must be sent.
+      peer.gave = hadAll && !briefings.isBriefed(peer.name) ? federationState.log.end() : peer.gave;
       peer.read = Math.max(peer.read, batch.get().to());
       took = true;
     }
     if (took) {
       post(peer.name, new Notice.Ack(peer.life, peer.read));
+    }
+  }
+
+  private void take(GossipState peer, Batches.Batch batch) {
+    List<Statement.Signed> run = new ArrayList<>();
+    for (Statement.Signed item : batch.statements()) {
+      if (!Aside.isOne(item)) {
+        run.add(item);
+      } else if (batch.to() > peer.read) { // a late copy of an aside would undo a newer one
+        accept(peer, run);
+        run.clear();
+        federationState.attempt(peer.name, () -> hear(peer, Aside.read(item)));
+      }
+    }
+    accept(peer, run);
+  }
+
+  private void accept(GossipState peer, List<Statement.Signed> statements) {
+    for (Statement.Body news : federationState.accept(peer.name, statements)) {
+      if (news instanceof Statement.Keys keys && keys.keys().size() > 1 && awaitsUs(keys.name())) {
+        answerKeys(keys.name());
+      }
+    }
+  }
+
+  /** Another site of our fleet may not know us. It asks if it does. */
+  private boolean awaitsUs(String party) {
+    Federation known = federationState.federation();
+    return !party.equals(federationState.self)
+        && (known.excerpt() == null || FleetIndex.hubOf(known, party) == null);
+  }
+
+  private void hear(GossipState peer, Aside aside) {
+    String authority = aside instanceof Aside.Wish ? federationState.self : peer.name;
+    if (!federationState.isAuthority(authority)) {
+      return;
+    }
+    switch (aside) {
+      case Aside.Wish wish -> {
+        briefings.hear(peer.name, wish, peer.read == 0);
+        indexed = neighbours.contains(peer.name) ? indexed : null;
+      }
+      case Aside.Briefing briefing -> wishes.hear(briefing);
+      case Aside.Deposit deposit -> federationState.log.keepFor(peer.name, deposit.statement());
     }
   }
 
@@ -371,7 +461,7 @@ final class Gossip {
   private boolean hasNews(GossipState peer) {
     return (neighbours().contains(peer.name)
             && !peer.hailed
-            && Math.max(peer.sent, peer.has()) < federationState.log.end())
+            && lacksAfter(peer, Math.max(peer.sent, peer.has())))
         || (awaitsKeys(peer) && peer.keysAsked < federationState.keysVersion(federationState.self));
   }
 
@@ -392,7 +482,10 @@ final class Gossip {
                 + wait;
   }
 
-  /** The custodians that we have contacts with, straight or through agents. */
+  /**
+   * The custodians that we have contacts with, straight or through agents, and the parties that we
+   * brief or are briefed by.
+   */
   private SortedSet<String> neighbours() {
     Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
@@ -407,6 +500,9 @@ final class Gossip {
           }
         }
       }
+      Stream.concat(briefings.sites().stream(), Stream.ofNullable(wishes.authority()))
+          .filter(topology::has)
+          .forEach(neighbours::add);
     }
     return neighbours;
   }
@@ -442,12 +538,16 @@ final class Gossip {
     return peer;
   }
 
-  private void save(GossipState peer) {
+  private void noteIfBehind(GossipState peer) {
     if (isBehind(peer) && neighbours.contains(peer.name)) {
       behind.add(peer.name);
     } else {
       behind.remove(peer.name);
     }
+  }
+
+  private void save(GossipState peer) {
+    noteIfBehind(peer);
     peers.put(peer.name, peer);
     federationState.store.put(
         Keyspace.DIRECTORY.key(PEERS).text(peer.name).toBytes(), Cbor.encode(peer));

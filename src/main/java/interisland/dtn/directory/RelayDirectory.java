@@ -103,6 +103,7 @@ public final class RelayDirectory {
    * begins a rotation.
    */
   public void take(Federation file, List<PartyKey> keys) {
+    federationState.requireNotAnothers(file);
     Taken last = Cbor.decode(requireNonNull(federationState.store.get(LAST_FILES)), Taken.class);
     List<Statement.Body> edits = new ArrayList<>();
     for (Party party : last.federation().parties()) {

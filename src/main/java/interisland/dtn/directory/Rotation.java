@@ -76,7 +76,8 @@ record Rotation(FederationState federationState, Gossip gossip) {
             : null,
         PlanChanges.newest(federationState.federation()),
         federationState.federation().parties().size(),
-        gossip.neighboursBehind());
+        gossip.neighboursBehind(),
+        RetiredNumbers.firstFree(federationState.store, federationState.federation()));
   }
 
   private boolean isUnderWay() {

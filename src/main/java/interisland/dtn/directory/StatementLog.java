@@ -1,20 +1,24 @@
 package interisland.dtn.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The statements that a party has taken, in the order in which it took them. Passed on in that
- * order, each finds its issuer's keys as they then were. Only the latest plan is kept.
+ * The statements that a party has taken, in the order in which it took them, and its {@linkplain
+ * Aside asides}. Passed on in that order, each statement finds its issuer's keys as they then were.
+ * Only the latest plan is kept.
  */
 final class StatementLog {
   /** Bounds what one party can make all others store. */
@@ -22,15 +26,33 @@ final class StatementLog {
 
   private static final byte[] PREFIX = Keyspace.DIRECTORY.key(1).toBytes();
 
-  private record Row(long position, String subject, long version, Statement.Signed signed) {}
+  /** Where the log ended when a row was last dropped. No position is used twice. */
+  private static final byte[] END = Keyspace.DIRECTORY.key(16).toBytes();
+
+  private static final String ASIDE = "aside for ";
+  private static final String DEPOSIT = "deposit of ";
+
+  /** An aside's version is its position. */
+  record Row(
+      long position, String subject, long version, Statement.Signed signed, Audience audience) {
+    /** A row that names no audience is for all. */
+    Row {
+      audience = Objects.requireNonNullElse(audience, Audience.ALL);
+    }
+  }
 
   private final Store store;
   private final Map<String, NavigableMap<Long, Long>> positions = new HashMap<>();
-  private final NavigableMap<Long, Integer> sizes = new TreeMap<>();
+
+  /** For each audience, the sizes of its rows by position. */
+  private final Map<Audience, NavigableMap<Long, Integer>> sizes = new HashMap<>();
+
   private long end;
 
   StatementLog(Store store) {
     this.store = store;
+    byte[] saved = store.get(END);
+    end = saved == null ? 0 : Cbor.decode(saved, Long.class);
     store.scanPrefix(
         PREFIX,
         (_, value) -> {
@@ -43,67 +65,117 @@ final class StatementLog {
     return end;
   }
 
-  /** Whether it has that statement, or a plan that replaces it. */
-  boolean covers(String subject, long version) {
-    NavigableMap<Long, Long> versions = positions.get(subject);
-    return versions != null
-        && (subject.equals(Statement.PLAN)
-            ? versions.lastKey() >= version
-            : versions.containsKey(version));
+  /** The position of the last row for any of these, or 0. */
+  long endFor(List<Audience> audiences) {
+    long last = 0;
+    for (Audience audience : audiences) {
+      NavigableMap<Long, Integer> rows = sizesOf(audience);
+      last = rows.isEmpty() ? last : Math.max(last, rows.lastKey());
+    }
+    return last;
   }
 
-  /** Whether the statements after a position come to more than so many bytes. */
-  boolean exceeds(long position, int bytes) {
+  /** Whether it has that statement, or a plan that replaces it. */
+  boolean covers(String subject, long version) {
+    NavigableMap<Long, Long> versions = positionsOf(subject);
+    return isPlan(subject) ? versions.ceilingKey(version) != null : versions.containsKey(version);
+  }
+
+  /** Whether the rows for these after a position come to more than so many bytes. */
+  boolean exceeds(List<Audience> audiences, long position, int bytes) {
     long sum = 0;
-    for (int size : sizes.tailMap(position, false).values()) {
-      sum += size;
-      if (sum > bytes) {
-        return true;
+    for (Audience audience : audiences) {
+      for (int size : sizesOf(audience).tailMap(position, false).values()) {
+        sum += size;
+        if (sum > bytes) {
+          return true;
+        }
       }
     }
     return false;
   }
 
   boolean isFull(String subject) {
-    return positions.getOrDefault(subject, Collections.emptyNavigableMap()).size()
-        >= MAX_PER_SUBJECT;
+    return positionsOf(subject).size() >= MAX_PER_SUBJECT;
   }
 
-  void append(Statement statement, Statement.Signed signed) {
-    Row row = new Row(end + 1, statement.logSubject(), statement.version(), signed);
-    NavigableMap<Long, Long> replaced =
-        row.subject().equals(Statement.PLAN) ? positions.remove(Statement.PLAN) : null;
+  void append(Statement statement, Statement.Signed signed, Audience audience) {
+    append(statement.logSubject(), statement.version(), signed, audience);
+  }
+
+  void append(Aside aside, Audience audience) {
+    append(ASIDE + audience.party(), end + 1, aside.toItem(), audience);
+  }
+
+  private void append(String subject, long version, Statement.Signed signed, Audience audience) {
+    List<Long> replaced = isPlan(subject) ? List.copyOf(positionsOf(subject).values()) : List.of();
+    Row row = new Row(end + 1, subject, version, signed, audience);
     store.put(key(row.position()), Cbor.encode(row));
-    if (replaced != null) {
-      replaced.values().forEach(position -> store.delete(key(position)));
-      replaced.values().forEach(sizes::remove);
-    }
     index(row);
+    replaced.forEach(this::drop);
   }
 
-  List<Statement.Signed> after(long position) {
-    return between(position, end);
-  }
-
-  /** The statements after one position, up to and including another. */
-  List<Statement.Signed> between(long position, long last) {
-    if (last <= position) {
-      return List.of();
+  /** Keeps a statement that is not taken here, for the authority that has deposited it. */
+  void keepFor(String authority, Statement.Signed signed) {
+    Statement statement = signed.read();
+    String subject = DEPOSIT + statement.logSubject();
+    if (!covers(subject, statement.version())) {
+      append(subject, statement.version(), signed, Audience.only(authority));
     }
-    List<Statement.Signed> found = new ArrayList<>();
-    store.scan(
-        key(position + 1),
-        key(last + 1),
-        (_, value) -> found.add(Cbor.decode(value, Row.class).signed()));
-    return found;
+  }
+
+  /** Drops the asides for one party, up to and including a position. */
+  void dropAsides(String party, long last) {
+    List.copyOf(positionsOf(ASIDE + party).headMap(last, true).values()).forEach(this::drop);
+  }
+
+  /** The rows for any of these after a position, in order. */
+  Stream<Row> after(List<Audience> audiences, long position) {
+    return audiences.stream()
+        .flatMap(audience -> sizesOf(audience).tailMap(position, false).keySet().stream())
+        .sorted()
+        .distinct()
+        .map(this::row);
+  }
+
+  private Row row(long position) {
+    return Cbor.decode(requireNonNull(store.get(key(position))), Row.class);
+  }
+
+  private void drop(long position) {
+    Row row = row(position);
+    store.put(END, Cbor.encode(end));
+    store.delete(key(position));
+    positionsOf(row.subject()).remove(row.version(), position);
+    audiencesOf(row).forEach(audience -> sizesOf(audience).remove(position));
   }
 
   private void index(Row row) {
     positions
         .computeIfAbsent(row.subject(), _ -> new TreeMap<>())
         .put(row.version(), row.position());
-    sizes.put(row.position(), row.signed().statement().length + row.signed().signature().length);
-    end = row.position();
+    int size = row.signed().statement().length + row.signed().signature().length;
+    audiencesOf(row)
+        .forEach(it -> sizes.computeIfAbsent(it, _ -> new TreeMap<>()).put(row.position(), size));
+    end = Math.max(end, row.position());
+  }
+
+  private static List<Audience> audiencesOf(Row row) {
+    return row.audience().kind() == Audience.Kind.UNBRIEFED
+        ? List.of(row.audience(), Audience.UNBRIEFED)
+        : List.of(row.audience());
+  }
+
+  private NavigableMap<Long, Long> positionsOf(String subject) {
+    return positions.getOrDefault(subject, Collections.emptyNavigableMap());
+  }
+
+  private NavigableMap<Long, Integer> sizesOf(Audience audience) {
+    return sizes.getOrDefault(audience, Collections.emptyNavigableMap());
+  }
+
+  private static boolean isPlan(String subject) {
+    return subject.equals(Statement.PLAN) || subject.equals(DEPOSIT + Statement.PLAN);
   }
 
   private static byte[] key(long position) {

@@ -1,6 +1,7 @@
 package interisland.dtn.link;
 
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -10,6 +11,9 @@ import java.util.function.Consumer;
 public interface Notices {
   /** The reader gets each {@link Packet#isNotice notice} for this party. It may hold anything. */
   void listen(Consumer<Packet> reader);
+
+  /** The watcher hears the source and destination of each packet that is about to be passed on. */
+  default void watchTransit(BiConsumer<String, String> watcher) {}
 
   /** Takes a packet of ours into custody. At a gateway, only while a command is applied. */
   void send(CustodyQueue lane, Packet packet);

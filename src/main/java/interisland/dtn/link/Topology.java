@@ -60,6 +60,10 @@ public final class Topology {
     return keyring;
   }
 
+  public boolean has(String party) {
+    return byName.containsKey(party);
+  }
+
   /** Whether we have both a node number and a key for that party. */
   public boolean knows(String party) {
     return byName.containsKey(self()) && byName.containsKey(party) && keyring.knows(party);

@@ -34,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -73,6 +74,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
   private Consumer<Packet> noticeReader = _ -> {};
+  private BiConsumer<String, String> transitWatcher = (_, _) -> {};
   private boolean loaded;
   private @Nullable StreamLeader dispatcher;
   private boolean takingOver;
@@ -288,6 +290,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       }
 
       @Override
+      public void watchTransit(BiConsumer<String, String> watcher) {
+        transitWatcher = watcher;
+      }
+
+      @Override
       public void send(CustodyQueue lane, Packet packet) {
         dispatch(lane, packet);
       }
@@ -465,6 +472,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     for (MulticastPacket.Addressee addressee : multicastPacket.addressees()) {
       if (topology().name(addressee.number()).filter(replica.island()::equals).isEmpty()) {
         others.add(addressee);
+        transitWatcher.accept(
+            topology().name(multicastPacket.label().source()).orElse(""),
+            topology().name(addressee.number()).orElse(""));
       } else if (multicastPacket.sharedPayload().length > 0) {
         mail.receive(multicastPacket.label().source(), multicastPacket.sharedPayload());
       } else if (multicastPacket.label().isNotice()) {

@@ -3,9 +3,12 @@ package interisland.node.admin;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Timekeeper;
 import interisland.cluster.state.Views;
+import interisland.dns.Name;
 import interisland.dns.access.Right;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Deed;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
@@ -77,6 +80,7 @@ public final class DirectoryRoutes implements RouteGroup {
             call ->
                 call.json(200, orders.read(() -> SiteStatus.of(island, island.feeds().status())))));
     router.post("/v1/admin/sites/add", admin(this::addSite), "address");
+    router.post("/v1/admin/sites/remove", admin(this::removeSite), "site");
     router.post(
         "/v1/admin/keys/rotate",
         order(
@@ -112,7 +116,24 @@ public final class DirectoryRoutes implements RouteGroup {
     do {
       signed = orders.give(new FeedCommand.Convey());
     } while (signed);
-    call.json(200, orders.read(directory::federation));
+    call.json(200, orders.read(() -> directory.excerptOf(entry.parties().getFirst().name())));
+  }
+
+  /** A suffix of a removed island comes back closed, so this opens those that come to us. */
+  private void removeSite(Call call) throws IOException {
+    String site = call.required("site");
+    List<Name> held =
+        orders.read(directory::federation).deeds().all().stream()
+            .filter(deed -> deed.holder().equals(site))
+            .map(Deed::suffix)
+            .toList();
+    var _ = orders.give(new DirectoryCommand.Remove(site, false));
+    List<Name> closed =
+        orders.read(() -> held.stream().filter(island.suffixes().closed()::contains).toList());
+    if (!closed.isEmpty()) {
+      var _ = orders.give(new FeedCommand.Open(closed));
+    }
+    call.json(200, orders.read(directory::status));
   }
 
   private DirectoryCommand introduction(Call call) throws IOException {
@@ -163,7 +184,10 @@ public final class DirectoryRoutes implements RouteGroup {
           federation.parties(),
           federation.contacts(),
           new TreeMap<>(Map.copyOf(federation.versions())),
-          checked(given.titles()));
+          checked(given.titles()),
+          given.excerpt() instanceof Excerpt(String site, List<Name> areas)
+              ? new Excerpt(Labels.check(site), List.copyOf(areas))
+              : null);
     } catch (NullPointerException _) {
       throw new Refusal(
           Refusal.Reason.INVALID,

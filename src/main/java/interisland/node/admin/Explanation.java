@@ -184,6 +184,13 @@ final class Explanation {
                 + " ADDRESS`.");
   }
 
+  private boolean isOfUnknownSite(Name name) {
+    Claim claim = zones.claim(name);
+    return claim != null
+        && island.directory().federation().excerpt() != null
+        && island.directory().federation().deeds().at(claim.suffix()) == null;
+  }
+
   private Verdict miss(Name name, @Nullable Zone zone) {
     Name anchor = Misses.anchor(zones, name, type);
     String origin = Misses.islandOf(zones, anchor);
@@ -191,6 +198,11 @@ final class Explanation {
     if (own && island.suffixes().awaitsResume(zone == null ? name : zone.apex())) {
       return new Verdict(
           "This island has been restored, and does not serve its own zones yet.", RESUME);
+    }
+    if (Misses.isAwaited(zones, anchor) && isOfUnknownSite(anchor)) {
+      return new Verdict(
+          "It may belong to a site that is not known here, so " + origin + " is asked first.",
+          "Wait for the link to " + origin + ".");
     }
     if (Misses.isAwaited(zones, anchor)) {
       return new Verdict(

@@ -1,6 +1,7 @@
 package interisland.node.config;
 
 import interisland.dns.Name;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
@@ -62,7 +63,17 @@ public final class FederationFile {
     List<Contact> contacts = plan(top, parties, warnings, plans::add);
     List<Title> titles = top.entries("deeds", DeedTables::read);
     return new Contents(
-        new Federation(parties, contacts, versions).withTitles(titles), List.copyOf(plans));
+        new Federation(parties, contacts, versions)
+            .withTitles(titles)
+            .withExcerpt(
+                top.optional("excerpt").map(it -> it.table(FederationFile::excerpt)).orElse(null)),
+        List.copyOf(plans));
+  }
+
+  private static Excerpt excerpt(Section section) {
+    return new Excerpt(
+        section.key("site").parsed(Labels::check),
+        section.list("areas", item -> item.parsed(Name::of)));
   }
 
   /**
@@ -145,6 +156,10 @@ public final class FederationFile {
         .forEach(
             (subject, version) -> top.getOrCreateTable("versions").set(List.of(subject), version));
     federation.titles().forEach(title -> DeedTables.write(top, title));
+    if (federation.excerpt() instanceof Excerpt(String site, List<Name> areas)) {
+      top.getOrCreateTable("excerpt").set("site", site);
+      top.getOrCreateTable("excerpt").set("areas", areas.stream().map(Name::toString).toList());
+    }
     if (!federation.contacts().isEmpty()) {
       top.set("contacts", federation.contacts().stream().map(FederationFile::entry).toList());
     }

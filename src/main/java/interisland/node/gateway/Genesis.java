@@ -13,6 +13,7 @@ import interisland.cluster.member.Founding;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Excerpts;
 import interisland.federation.Federation;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
@@ -96,7 +97,7 @@ public record Genesis(
         (store, folder) -> {
           Island made = Offline.island(island, store, curves, epoch);
           made.state().found(epoch, epoch);
-          made.directory().found(federation, keys);
+          made.directory().found(new Excerpts(federation).of(island, replicate), keys);
           made.tickets().found(secret, ticketsPerAddress);
           if (leap != 0) {
             zones.forEach(
@@ -157,15 +158,17 @@ public record Genesis(
   private static void seed(Feeds feeds, List<Genesis> islands) {
     Map<String, List<ZonePattern>> patterns = new TreeMap<>();
     List<SeedZone> all = new ArrayList<>();
+    Map<String, Federation> directories = new TreeMap<>();
     for (Genesis each : islands) {
       patterns.put(each.island, each.replicate);
+      directories.put(each.island, each.federation);
       each.zones.forEach(
           zone ->
               all.add(
                   new SeedZone(
                       each.island, zone.built().apex(), zone.staleAfterMs(), zone::built)));
     }
-    feeds.seed(patterns, all);
+    feeds.seed(patterns, all, origin -> requireNonNull(directories.get(origin)));
   }
 
   private byte[] digest(Zones founded) {

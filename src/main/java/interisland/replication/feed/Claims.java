@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.federation.Excerpt;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.zone.Claim;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,9 +108,21 @@ final class Claims {
       reassignmentDue = false;
       registry.moves.reassign(replicas, serving);
     }
+    Set<Name> wereAreas =
+        old.stream()
+            .filter(claim -> claim.state() == Claim.State.AREA)
+            .map(Claim::suffix)
+            .collect(Collectors.toSet());
     for (Name name : changed) {
       Claim was = before.claim(name);
-      if (was != null && was.awaited() && context.zone(name) == null) {
+      // With an excerpt, a name that is newly awaited may be an unknown site's. Its tickets must
+      // ask.
+      boolean wakes =
+          (was != null && was.awaited())
+              || wereAreas.contains(name)
+              || (registry.topology().federation.excerpt() != null
+                  && isAwaitedFromAnother(after, name));
+      if (wakes && context.zone(name) == null) {
         listener.zoneChanged(name);
       }
       if (isOurs(was) || isOurs(after.claim(name))) {
@@ -159,7 +173,34 @@ final class Claims {
         claims.put(name, claim);
       }
     }
+    claims.putAll(areas(claims));
     return claims;
+  }
+
+  /**
+   * The claims that stand in for the sites which an excerpt of the directory leaves out. Under
+   * another claim they are needed only until its list has come, since that marks those sites.
+   */
+  private Map<Name, Claim> areas(Map<Name, Claim> held) {
+    FeedTopology topology = registry.topology();
+    Excerpt excerpt = topology.federation.excerpt();
+    Map<Name, Claim> areas = new HashMap<>();
+    if (excerpt == null) {
+      return areas;
+    }
+    String hub = topology.nearestAuthority();
+    for (Name name : context.directory().answered()) {
+      if (Deeds.nearest(name, held::get) == null) {
+        areas.put(name, new Claim(name, hub, Claim.State.VACANT));
+      }
+    }
+    for (Name area : excerpt.areas()) {
+      Claim above = Deeds.nearest(area, held::get);
+      if (above == null || (above.state() == Claim.State.UNLISTED && !held.containsKey(area))) {
+        areas.put(area, new Claim(area, hub, Claim.State.AREA));
+      }
+    }
+    return areas;
   }
 
   private @Nullable Claim claim(Name name, Deed deed, @Nullable Claim above, Zones before) {

@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import interisland.dns.ZonePattern;
+import interisland.federation.Deeds;
+import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The state that feeds start from, written offline before an island's log runs. */
@@ -60,7 +63,10 @@ final class FeedFounding {
   }
 
   /** Every island works out the same sessions from the same facts, so no message is needed. */
-  void seed(Map<String, List<ZonePattern>> patterns, List<SeedZone> zones) {
+  void seed(
+      Map<String, List<ZonePattern>> patterns,
+      List<SeedZone> zones,
+      Function<String, Federation> directories) {
     FeedTopology topology = registry.topology();
     Map<String, SortedMap<String, List<ZonePattern>>> subscribers = subscribers(patterns);
     subscribers.keySet().forEach(registry::follow);
@@ -73,7 +79,10 @@ final class FeedFounding {
         List<ZonePattern> wanted = new ArrayList<>(feed.state.wanted);
         behind.values().forEach(wanted::addAll);
         feed.want(new Choice(wanted));
-        fill(feed, byOrigin.getOrDefault(feed.origin, List.of()));
+        fill(
+            feed,
+            byOrigin.getOrDefault(feed.origin, List.of()),
+            directories.apply(feed.origin).deeds());
         reporter.begin(feed, topology.upstream(feed.origin));
         context.transport().foundedWith(topology.upstream(feed.origin));
       }
@@ -106,7 +115,7 @@ final class FeedFounding {
         (origin, islands) ->
             islands.forEach(
                 (island, relevant) -> {
-                  for (String at = island; !at.equals(origin); ) {
+                  for (String at = island; topology.isIsland(at) && !at.equals(origin); ) {
                     String next = topology.upstream(origin, at);
                     if (next.equals(context.island())) {
                       result
@@ -121,7 +130,7 @@ final class FeedFounding {
   }
 
   /** Lists the zones as their origin's first heartbeat does, and creates those that are wanted. */
-  private void fill(Feed feed, List<SeedZone> zones) {
+  private void fill(Feed feed, List<SeedZone> zones, Deeds atOrigin) {
     long epoch = context.replica().epoch();
     List<SeedZone> sorted = zones.stream().sorted(Comparator.comparing(SeedZone::apex)).toList();
     List<Listing> listings = new ArrayList<>();
@@ -133,7 +142,7 @@ final class FeedFounding {
     long now = context.replica().time();
     ListedDeeds deeds =
         ListedDeeds.of(
-            registry.tenures.deeds(),
+            atOrigin,
             feed.origin,
             apex ->
                 zones.stream()

@@ -30,7 +30,8 @@ final class FeedOrders {
   boolean subscribe(List<ZonePattern> patterns) {
     for (ZonePattern pattern : patterns) {
       Set<String> origins = registry.get().topology().byOrigin(List.of(pattern)).keySet();
-      if (origins.stream().allMatch(context.island()::equals)) {
+      if (origins.stream().allMatch(context.island()::equals)
+          && !registry.get().topology().reachesArea(pattern)) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND, pattern + " lies under no other island's suffix");
       }

@@ -2,7 +2,9 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
@@ -140,6 +142,24 @@ final class FeedTopology {
           origin -> result.computeIfAbsent(origin, key -> new ArrayList<>()).add(pattern));
     }
     return result;
+  }
+
+  /** Whether the pattern may choose a zone of a site that this island's excerpt leaves out. */
+  boolean reachesArea(ZonePattern pattern) {
+    Excerpt excerpt = federation.excerpt();
+    return excerpt != null
+        && excerpt.areas().stream()
+            .anyMatch(area -> pattern.base().isWithin(area) || pattern.matches(area));
+  }
+
+  /** At a site, its headquarters. */
+  String nearestAuthority() {
+    return federation.parties().stream()
+        .filter(Party::authority)
+        .map(Party::name)
+        .filter(name -> !name.equals(self))
+        .min(Comparator.comparingLong(name -> lightMs.getOrDefault(name, Long.MAX_VALUE)))
+        .orElse(Deed.NOBODY);
   }
 
   /** Our next island towards an origin. */

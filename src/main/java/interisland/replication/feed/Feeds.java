@@ -12,6 +12,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Deed;
+import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.wire.Context;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,6 +219,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
   }
 
+  /** See {@link Directory#inquire}. */
+  public boolean inquire(Name suffix) {
+    return context.directory().inquire(suffix);
+  }
+
   /**
    * Whether what an origin says in this epoch may be used: it is the epoch of the zone list held,
    * or no list is held. Another waits for that epoch's list, and so for an operator's adoption.
@@ -381,10 +388,14 @@ public final class Feeds implements StateModule<FeedCommand> {
    *
    * @param patterns every island's subscriptions
    * @param zones every other island's zones; ours are ignored
+   * @param directories gives the federation as each origin knows it
    */
-  public void seed(Map<String, List<ZonePattern>> patterns, List<SeedZone> zones) {
+  public void seed(
+      Map<String, List<ZonePattern>> patterns,
+      List<SeedZone> zones,
+      Function<String, Federation> directories) {
     begin(patterns.getOrDefault(context.island(), List.of()));
-    founding().seed(patterns, zones);
+    founding().seed(patterns, zones, directories);
     finishEntry();
   }
 
@@ -555,6 +566,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     hiding.followSuffixes();
     registry().reconcile(replicas);
+    registry().watchSites();
     hiding.followSuffixes();
     // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
     publisher.finishEntry(registry().own());

@@ -7,6 +7,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.wire.Choice;
@@ -23,6 +24,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,6 +235,20 @@ final class Registry {
     }
     unreconciled.clear();
     claims.review(replicas, serving); // a replica that nobody wants now may have freed a place
+  }
+
+  /** A site must know the sites that it subscribes to, and those that a local zone would deny. */
+  void watchSites() {
+    Excerpt excerpt = topology().federation.excerpt();
+    if (excerpt != null) {
+      Stream<Name> covered =
+          excerpt.areas().stream()
+              .filter(area -> context.suffixes().local().all().anyMatch(area::isWithin));
+      context
+          .directory()
+          .watch(
+              Stream.concat(settings.patterns.stream(), covered.map(ZonePattern::below)).toList());
+    }
   }
 
   /** After a reload, and after each log entry that may have changed the plan. */

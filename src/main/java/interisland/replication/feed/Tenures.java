@@ -180,12 +180,16 @@ final class Tenures {
   }
 
   /**
-   * Whether the name's suffix has changed hands or is about to, and is not ours. An island that
-   * asks us for it then only knows less or more than we do, and must not be refused.
+   * Whether the name's suffix has changed hands or is about to, or is a site's that others may not
+   * know, and is not ours. An island that asks us for it then only knows less or more than we do,
+   * and must not be refused.
    */
   boolean isElsewhere(Name name) {
-    return !context.island().equals(deeds.holder(name))
-        && (registry.topology().hasTitleOver(name) || registry.moves.hasCededZoneOver(name));
+    String holder = deeds.holder(name);
+    return !context.island().equals(holder)
+        && ((holder != null && context.directory().mayBeUnknown(holder))
+            || registry.topology().hasTitleOver(name)
+            || registry.moves.hasCededZoneOver(name));
   }
 
   /** Whether a file is the very version that a deed promised. Refuses another, unless forced. */

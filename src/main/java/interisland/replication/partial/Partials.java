@@ -218,7 +218,11 @@ public final class Partials implements StateModule<PartialCommand> {
       return null;
     }
     if (Misses.isAwaited(zones, anchor)) {
-      lists.follow(island);
+      Claim claim = Objects.requireNonNull(zones.claim(anchor));
+      lists.inquire(claim.suffixToSettle(anchor));
+      if (claim.state() != Claim.State.AREA) {
+        lists.follow(island);
+      }
       return new Fetch(island);
     }
     boolean own = island.equals(replica.island());

@@ -5,7 +5,6 @@ import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.node.config.Addresses;
 import interisland.node.config.FederationFile;
@@ -24,9 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +34,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "site",
     description = "Add, list or remove the small sites around a headquarters.",
-    subcommands = {SiteCommands.Add.class, SiteCommands.Show.class, PartyCommands.Remove.class})
+    subcommands = {SiteCommands.Add.class, SiteCommands.Show.class, SiteCommands.Remove.class})
 final class SiteCommands {
   private SiteCommands() {}
 
@@ -127,7 +123,8 @@ final class SiteCommands {
     @Override
     JsonNode send() throws IOException {
       Federation known = PartyCommands.federation(this);
-      String hub = get("directory").path("party").asString();
+      JsonNode directory = get("directory");
+      String hub = directory.path("party").asString();
       if (known.party(Labels.check(name)) != null) {
         throw new Refusal(Refusal.Reason.CONFLICT, name + " is already in the federation");
       }
@@ -140,7 +137,7 @@ final class SiteCommands {
       Site site =
           new Site(
               name,
-              freeNumber(known),
+              directory.path("free_number").asLong(),
               false,
               (suffixes.isEmpty() ? List.of(name) : suffixes)
                   .stream().map(Name::of).distinct().toList(),
@@ -182,14 +179,6 @@ final class SiteCommands {
               site.nodeNames().getFirst() + ".toml"));
     }
 
-    private static long freeNumber(Federation known) {
-      Set<Long> used = known.parties().stream().map(Party::number).collect(Collectors.toSet());
-      return LongStream.iterate(1, number -> number + 1)
-          .filter(number -> !used.contains(number))
-          .findFirst()
-          .orElseThrow();
-    }
-
     private Contact contact(String from, String to) {
       long delayMs = Math.round(delay * 1000);
       Contact contact = new Contact(from, to, 0, PERIOD_MS, PERIOD_MS, rate, delayMs, delayMs);
@@ -203,6 +192,24 @@ final class SiteCommands {
     String describe(JsonNode result) {
       return "Added %s as number %s. Move %s to its machine, keeping the files' modes, and run there:\n  interisland node %s --form"
           .formatted(name, result.path("number"), folder, result.path("config").asString());
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "At headquarters: remove a site, with its keys, link and suffixes.")
+  static final class Remove extends Order {
+    @Parameters(paramLabel = "NAME", description = "The site's name.")
+    private String name = "";
+
+    @Override
+    JsonNode send() throws IOException {
+      return post("sites/remove", "site", name);
+    }
+
+    @Override
+    String describe(JsonNode status) {
+      return "Removed " + name + ". Stop its gateway too.";
     }
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.LabClock;
 import interisland.cluster.log.Member;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Excerpts;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Addresses;
@@ -41,6 +43,11 @@ final class LabLayout {
   private final Blueprint blueprint;
   private final Sockets sockets;
   private final Path dataRoot;
+  private final Federation federation;
+
+  /** The sites of a fleet each have a file of their own, as `site add` would give them. */
+  private final Map<String, Federation> excerpts = new HashMap<>();
+
   private final Map<String, Draft> drafts = new LinkedHashMap<>();
   private final Map<String, String> emulatorOf = new HashMap<>();
   private final Map<Direction, Spot> uplinks = new LinkedHashMap<>();
@@ -57,8 +64,16 @@ final class LabLayout {
     this.blueprint = blueprint;
     this.sockets = sockets;
     this.dataRoot = dataRoot;
+    List<Party> parties = blueprint.parties().stream().map(NewParty::entry).toList();
+    federation = new Federation(parties, scenario.plan(blueprint.startMs()));
+    Excerpts cutter = new Excerpts(federation);
     dealDirections();
     for (Scenario.Island island : scenario.islands()) {
+      Federation known =
+          cutter.of(island.name(), island.replicate().stream().map(ZonePattern::of).toList());
+      if (known.excerpt() != null) {
+        excerpts.put(island.name(), known);
+      }
       addIsland(island);
     }
     for (String relay : scenario.relays()) {
@@ -95,10 +110,12 @@ final class LabLayout {
     for (NewParty party : blueprint.parties()) {
       PrivateFiles.replace(shared.resolve(secrets(party.entry().name())), party.secrets());
     }
-    List<Party> parties = blueprint.parties().stream().map(NewParty::entry).toList();
-    Files.writeString(
-        shared.resolve(FEDERATION),
-        FederationFile.format(new Federation(parties, scenario.plan(blueprint.startMs()))));
+    Files.writeString(shared.resolve(FEDERATION), FederationFile.format(federation));
+    for (var excerpt : excerpts.entrySet()) {
+      Files.writeString(
+          shared.resolve(federationFile(excerpt.getKey())),
+          FederationFile.format(excerpt.getValue()));
+    }
     Files.copy(scenario.file(), shared.resolve(SCENARIO));
     LabClock.create(shared.resolve(Lab.CLOCK), blueprint.startMs(), scenario.speed());
     if (blueprint.httpKey() != null) {
@@ -182,7 +199,11 @@ final class LabLayout {
           }
         });
     return new NodeFile(
-            party, node, SHARED.resolve(FEDERATION), SHARED.resolve(secrets(party)), data(node))
+            party,
+            node,
+            SHARED.resolve(federationFile(party)),
+            SHARED.resolve(secrets(party)),
+            data(node))
         .labClock(SHARED.resolve(Lab.CLOCK))
         .link(link.bind())
         .http(http.bind())
@@ -230,6 +251,10 @@ final class LabLayout {
 
   private Path data(String node) {
     return dataRoot.resolve(node).resolve("data");
+  }
+
+  private String federationFile(String party) {
+    return excerpts.containsKey(party) ? party + "." + FEDERATION : FEDERATION;
   }
 
   private static String secrets(String party) {

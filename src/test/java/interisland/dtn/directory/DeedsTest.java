@@ -36,7 +36,7 @@ class DeedsTest {
     assertHolderEverywhere("p2");
     assertThat(parties.book(2).inbox.take().get(deed)).isEqualTo(PAPERS);
     assertThat(parties.book(3).inbox.isEmpty()).isTrue();
-    assertThat(parties.book(3).log.after(0))
+    assertThat(parties.book(3).log.after(List.of(Audience.ALL), 0).map(StatementLog.Row::signed))
         .noneMatch(each -> new String(each.statement(), ISO_8859_1).contains("taker alone"));
   }
 

@@ -102,7 +102,11 @@ class OrdersTest {
     parties.at(0).begin(parties.newKey().privateText());
     parties.passDays(50);
     StatementLog log = parties.book(0).log;
-    for (Notice.Piece piece : Batches.cut(0, log.end(), log.after(0))) {
+    for (Notice.Piece piece :
+        Batches.cut(
+            0,
+            log.end(),
+            log.after(List.of(Audience.ALL), 0).map(StatementLog.Row::signed).toList())) {
       byte[] plain = new Notice(1, piece).toBytes();
       link.reader.accept(
           Packet.notice(

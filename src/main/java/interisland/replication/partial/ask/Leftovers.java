@@ -78,6 +78,9 @@ record Leftovers(
       if (claim != null) {
         lists.follow(claim.island());
       }
+      if (claim != null && claim.awaited()) {
+        lists.inquire(claim.suffixToSettle(apex));
+      }
     }
   }
 

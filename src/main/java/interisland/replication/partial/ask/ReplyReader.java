@@ -273,7 +273,7 @@ final class ReplyReader {
         origin.forget(section.apex(), item.name());
       }
       if (item.asked()) {
-        boolean moved = hasMoved(origin, item.name());
+        boolean moved = hasMoved(origin, item.name()) || lists.inquire(item.name());
         denied |= !moved && !isStillIts(origin, item.name());
         settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
       }

@@ -11,6 +11,14 @@ public interface ZoneLists {
   /** Starts to follow an origin's zone list, if it is not followed. Only in a command. */
   void follow(String origin);
 
+  /**
+   * Asks who holds a name, if the directory here may not know, and says whether the answer is still
+   * to come. Only in a command.
+   */
+  default boolean inquire(Name name) {
+    return false;
+  }
+
   /** False while this epoch of the origin awaits an operator's adoption. */
   boolean accepts(String origin, long epoch);
 
@@ -153,6 +161,11 @@ public interface ZoneLists {
       @Override
       public void follow(String origin) {
         feeds.follow(origin);
+      }
+
+      @Override
+      public boolean inquire(Name name) {
+        return feeds.inquire(name);
       }
 
       @Override

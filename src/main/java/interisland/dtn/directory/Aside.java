@@ -1,0 +1,52 @@
+package interisland.dtn.directory;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.base.codec.Cbor;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Federation;
+import java.util.List;
+
+/**
+ * What a site and its headquarters tell only each other. An aside has a place in the statement log,
+ * so it keeps its order among the statements and is repeated as they are. It is never passed on, so
+ * the notice's seal proves its author, and it has no signature.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Aside {
+  /**
+   * All that a site wants to be kept told of. It replaces the site's last wish.
+   *
+   * @param sites the other sites that it knows
+   * @param names those that its hosts have missed
+   * @param patterns the zones that it subscribes to or covers
+   */
+  record Wish(boolean everything, List<String> sites, List<Name> names, List<ZonePattern> patterns)
+      implements Aside {
+    static final Wish EVERYTHING = new Wish(true, List.of(), List.of(), List.of());
+  }
+
+  /**
+   * Some of an authority's directory, as it is at this place in the log.
+   *
+   * @param complete whether the site now has all of it
+   * @param answered the wished names whose holders, if they have any, the site has now been told of
+   */
+  record Briefing(Federation part, boolean complete, List<Name> areas, List<Name> answered)
+      implements Aside {}
+
+  /** A statement for a site to keep unread, and to give back after either has lost its state. */
+  record Deposit(Statement.Signed statement) implements Aside {}
+
+  static boolean isOne(Statement.Signed item) {
+    return item.signature().length == 0;
+  }
+
+  static Aside read(Statement.Signed item) {
+    return Cbor.decode(item.statement(), Aside.class);
+  }
+
+  default Statement.Signed toItem() {
+    return new Statement.Signed(Cbor.encode(this), new byte[0]);
+  }
+}
