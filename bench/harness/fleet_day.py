@@ -6,16 +6,15 @@ from argparse import Namespace
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from pathlib import Path
 from statistics import median_high
 from typing import Any
 
-from harness import command
+from harness import command, fleet_polls
 from harness.fleet_hosts import Host
 from harness.fleet_lab import FleetLab
-from harness.machine import Failure
+from harness.machine import await_true
 
-PATIENCE_S = 1800
+CALLS_AT_ONCE = 16
 IDLE_S = 60
 CUT_GROUPS = 10
 
@@ -29,60 +28,42 @@ class Day:
     @contextmanager
     def event(self, name: str) -> Iterator[None]:
         """CPU time and writes are those of the gateway that leads at the end."""
-        lab, start = self.lab, time.monotonic()
+        lab = self.lab
         self.figures = {"event": name}
-        used = {at.name: (at.cpu_seconds(), at.written_bytes()) for at, _ in lab.headquarters()}
-        before = lab.link_bytes()
+        used = {url: lab.usage(url) for _, url in lab.headquarters()}
+        before, start = lab.link_bytes(), time.monotonic()
         yield
-        seconds, after, (leader, _) = time.monotonic() - start, lab.link_bytes(), lab.leader()
+        seconds, after = time.monotonic() - start, lab.link_bytes()
+        usages, (_, url) = {url: lab.usage(url) for url in used}, lab.leader()
+        spent = {name: value - used[url][name] for name, value in usages[url].items()}
         ways = [(("hq", site), (site, "hq")) for site in lab.rates]
         carried = [sum(after[way] - before[way] for way in both) for both in ways]
         self.figures |= {
             "seconds": round(seconds, 1),
             "median_link_bytes": median_high(carried),
-            "leader_cpu_ms": round(1000 * (leader.cpu_seconds() - used[leader.name][0])),
-            "leader_written_kb": round((leader.written_bytes() - used[leader.name][1]) / 1000),
-            "leader_mib": leader.resident_mib(),
+            "leader_cpu_ms": round(spent["cpu_milliseconds"]),
+            "leader_written_kb": round(spent["written_bytes"] / 1000),
+            "leader_mib": round(usages[url]["resident_bytes"] / 2**20),
         }
         command.print_json(self.figures)
 
-    def waits(self, sites: list[Host], done: Callable[[Host], object]) -> dict[str, float]:
-        """The seconds until the condition holds at each site."""
-        start = time.monotonic()
-
-        def wait(site: Host) -> tuple[str, float]:
-            while not done(site):
-                waited = time.monotonic() - start
-                if waited > PATIENCE_S:
-                    raise Failure(f"{site.island} is late in {self.figures}")
-                time.sleep(0.02 + waited / 50)
-            return site.island, time.monotonic() - start
-
-        with ThreadPoolExecutor(len(sites)) as pool:
-            return dict(pool.map(wait, sites))
-
     def note(self, name: str, values: dict[str, float]) -> None:
-        """Keeps the highest value at each rate of link."""
+        """Keeps the highest median and the highest value at each rate of link."""
         worst = self.figures.setdefault(name, {})
-        for site, rate in sorted(self.lab.rates.items(), key=lambda each: each[1]):
-            if site in values:
-                worst[rate] = max(worst.get(rate, 0), round(values[site], 2))
+        for rate in sorted(set(self.lab.rates.values())):
+            if some := [each for site, each in values.items() if self.lab.rates[site] == rate]:
+                now = round(median_high(some), 2), round(max(some), 2)
+                worst[rate] = list(map(max, now, worst.get(rate, now)))
 
-    def await_current(self, sites: list[Host]) -> dict[str, float]:
-        waits = self.waits(sites, lambda site: site.has(self.lab.shared))
-        self.note("current_s", waits)
-        return waits
+    def current(self, sites: list[Host]) -> dict[str, float]:
+        return fleet_polls.await_current([(site, self.lab.shared, None) for site in sites])
+
+    def await_current(self, sites: list[Host]) -> None:
+        self.note("current_s", self.current(sites))
 
     def misses(self, host: int) -> None:
-        asked: set[str] = set()
-
-        def answered(site: Host) -> bool:
-            if site.island not in asked:
-                asked.add(site.island)
-                site.ask(self.lab.on_demand, host)
-            return site.is_answered()
-
-        self.note("answered_s", self.waits(self.lab.sites, answered))
+        waits = fleet_polls.await_answers([(at, self.lab.on_demand, host) for at in self.lab.sites])
+        self.note("answered_s", waits)
 
     def updates(self, sites: list[Host]) -> None:
         """Five that are each followed to the sites, and then 200 at 20 a second."""
@@ -90,68 +71,90 @@ class Day:
         for number in range(205):
             time.sleep(3 if number < 5 else 0.05)
             start = time.monotonic()
-            lab.shared.edit(url, lab.token)
+            lab.shared.edit(lab.web, url)
             took.append(round(1000 * (time.monotonic() - start), 1))
             if number < 5:
                 self.await_current(sites)
         took.sort()
         self.figures["acknowledged_ms"] = {"p50": took[102], "p99": took[202], "most": took[-1]}
-        self.waits(sites, lambda site: site.has(lab.shared))
+        self.current(sites)
 
     def join(self) -> None:
         self.novices.append(self.lab.join())
         time.sleep(10)
-        self.novices[-1].ask(self.lab.zones[self.lab.sites[0].island])
+        fleet_polls.ask([(self.novices[-1], self.lab.zones[self.lab.sites[0].island], None)])
 
     def kill_leader(self) -> None:
         leader, _ = self.lab.leader()
-        leader.kill()
+        self.lab.kill(leader)
         self.misses(len(self.lab.on_demand.hosts) - 1)
         self.lab.restart(leader)
 
     def cut(self, sites: list[Host], edits: int) -> None:
         """The sites go at different serials. Their hosts go on asking and updating."""
         lab, (_, url) = self.lab, self.lab.leader()
+
+        def cut_off(site: Host) -> None:
+            lab.set_link(site, "down")
+            lab.zones[site.island].edit(lab.web, site.url)
+
         for group in range(CUT_GROUPS):
-            for site in sites[group::CUT_GROUPS]:
-                lab.set_link(site, "down")
-                lab.zones[site.island].edit(site.url, lab.token)
-                site.ask(lab.on_demand if group else lab.zones[sites[-1].island])
-            lab.shared.edit(url, lab.token, math.ceil(edits / CUT_GROUPS))
-            lab.on_demand.edit(url, lab.token)
+            for_each(cut_off, sites[group::CUT_GROUPS])
+            zone = lab.on_demand if group else lab.zones[sites[-1].island]
+            fleet_polls.ask([(site, zone, None) for site in sites[group::CUT_GROUPS]])
+            lab.shared.edit(lab.web, url, math.ceil(edits / CUT_GROUPS))
+            lab.on_demand.edit(lab.web, url)
             time.sleep(1)
         time.sleep(IDLE_S)
 
     def bring_back(self, sites: list[Host]) -> None:
-        for site in sites:
-            self.lab.set_link(site, "up")
-        self.await_current(sites)
+        """A site's wait counts from the return of its own link."""
+        start, returned = time.monotonic(), {}
+
+        def connect() -> None:
+            for site in sites:
+                returned[site.island] = time.monotonic() - start
+                self.lab.set_link(site, "up")
+
+        with ThreadPoolExecutor(1) as pool:
+            connecting = pool.submit(connect)
+            waits = self.current(sites)
+            connecting.result()
+        self.figures["connected_in_s"] = round(max(returned.values()), 1)
+        self.note("current_s", {site: wait - returned[site] for site, wait in waits.items()})
 
     def settle(self) -> list[str]:
         """Waits for every change and ticket, and gives what was wrong."""
         lab = self.lab
-        sites, headquarters = lab.sites + self.novices, Host("hq", lab.leader()[1])
-        self.waits(sites, lambda site: site.has(lab.shared) and site.is_answered())
-        self.waits([headquarters], lambda at: all(map(at.has, lab.zones.values())))
+        leader, url = lab.leader()
+        sites, headquarters = lab.sites + self.novices, Host("hq", leader.dns, url, lab.web)
+        self.current(sites)
+        for_each(lambda at: await_true(f"{at.island}'s tickets", at.is_answered, 600), sites)
+        fleet_polls.await_current([(headquarters, zone, None) for zone in lab.zones.values()])
         hosts = [*sites, headquarters]
         faults = [fault for host in hosts for fault in host.faults]
         self.figures |= {
             "answers_checked": sum(host.answers for host in hosts),
             "tickets_answered": sum(host.tickets for host in hosts),
+            "refusals": sum(host.refusals for host in hosts),
             "faults": faults[:10],
         }
         return faults
 
 
-def run(options: Namespace, home: Path) -> bool:
-    with FleetLab(options, home) as lab:
+def for_each(work: Callable[[Host], None], sites: list[Host]) -> None:
+    with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
+        list(pool.map(work, sites))
+
+
+def run(options: Namespace, lab: FleetLab) -> bool:
+    with lab:
         day, live = Day(lab), lab.sites[::7]
         cut = [site for site in lab.sites if site not in live]
         if options.absent:
             with day.event("enter_absent"):
                 lab.enter_absent(options.absent)
-                _, leader = lab.leader()
-                day.note("known_s", day.waits(lab.sites, lambda at: lab.knows_the_plan(at, leader)))
+        day.current(lab.sites)
         time.sleep(20)
         with day.event("misses"):
             day.misses(0)
@@ -162,7 +165,7 @@ def run(options: Namespace, home: Path) -> bool:
         with day.event("updates"):
             day.updates(lab.sites)
         with day.event("burst"):
-            lab.shared.edit(lab.leader()[1], lab.token, options.burst)
+            lab.shared.edit(lab.web, lab.leader()[1], options.burst)
             day.await_current(lab.sites)
         time.sleep(20)
         with day.event("killed_leader"):

@@ -2,13 +2,39 @@
 
 import json
 import random
+import re
+import socket
+import ssl
+import urllib.request
 from bisect import bisect_right
 from typing import Any
 
-from harness.lab import call
+from harness import wire
+from harness.lab import fetch
 from harness.machine import Failure
 
 EDITS_A_CALL = 500
+REFUSED = 5
+
+
+class Web:
+    """Calls a lab's gateways, which on several hosts serve HTTP under the lab's own certificate."""
+
+    def __init__(self, endpoints: Any) -> None:
+        self.token = endpoints["token"]
+        tls = ssl.create_default_context(cadata=endpoints.get("certificate"))
+        self.opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+        )
+
+    def text(self, url: str) -> str:
+        return fetch(self.opener, url, None, "", 30).decode()
+
+    def get(self, url: str) -> Any:
+        return json.loads(self.text(url))
+
+    def as_operator(self, url: str, body: bytes | None = None) -> Any:
+        return json.loads(fetch(self.opener, url, body, self.token, 90))
 
 
 class Zone:
@@ -35,10 +61,10 @@ class Zone:
         head = f"$ORIGIN {self.apex}\n@ 300 SOA ns root 1 60 60 60 60\n@ 300 NS ns.example.\n"
         return head + "".join(f"{self.record(host, 1)}\n" for host in range(len(self.hosts)))
 
-    def edit(self, url: str, token: str, count: int = 1) -> None:
+    def edit(self, web: Web, url: str, count: int = 1) -> None:
         for done in range(0, count, EDITS_A_CALL):
             lines = [self._next_edit() for _ in range(min(EDITS_A_CALL, count - done))]
-            reply = call(f"{url}/v1/updates", "".join(lines).encode(), token, 90)
+            reply = web.as_operator(f"{url}/v1/updates", "".join(lines).encode())
             if reply["serials"] != {self.apex: self.serial}:
                 raise Failure(f"{self.apex} should be at {self.serial}: {reply}")
 
@@ -53,28 +79,34 @@ class Zone:
 class Host:
     """A client of one gateway. It asks one thing at a time, so its serials must never go back."""
 
-    def __init__(self, island: str, url: str) -> None:
-        self.island, self.url = island, url
+    def __init__(self, island: str, dns: str, url: str, web: Web) -> None:
+        self.island, self.url, self.web = island, url, web
+        name, _, port = dns.rpartition(":")
+        self.address = socket.gethostbyname(name), int(port)
         self.serials: dict[str, int] = {}
         self.pending: dict[str, tuple[Zone, int]] = {}
-        self.answers = self.tickets = 0
+        self.answers = self.tickets = self.refusals = 0
         self.faults: list[str] = []
 
-    def ask(self, zone: Zone, host: int | None = None) -> int:
-        """The serial of the answer, or 0 for a ticket."""
-        host = zone.any_host() if host is None else host
-        reply = call(f"{self.url}/v1/lookup?name=h{host}.{zone.apex}&type=A")
-        if reply["status"] == "pending":
-            self.pending[reply["ticket"]] = zone, host
+    def hear(self, zone: Zone, host: int, reply: bytes) -> int:
+        """The serial of a DNS answer, 0 for a ticket, or -1 if the gateway cannot answer now."""
+        if ticket := re.search(rb"pending ticket=([^ ]+)", reply):
+            self.pending[ticket[1].decode()] = zone, host
             return 0
-        return self._judge(zone, host, reply)
-
-    def has(self, zone: Zone) -> bool:
-        return self.ask(zone) == zone.serial
+        if reply[3] & 15 == REFUSED:
+            self.refusals += 1
+            return -1
+        serial, records = 0, []
+        for kind, ttl, data in wire.records_in(reply):
+            if kind == wire.TYPES["SOA"]:
+                serial = int.from_bytes(data[-20:-16])
+            elif kind == wire.TYPES["A"]:
+                records.append(f"h{host}.{zone.apex} {ttl} IN A {socket.inet_ntoa(data)}")
+        return self._judge(zone, host, {"serial": serial, "records": records})
 
     def is_answered(self) -> bool:
         """Reads the inbox, in which each ticket must come once."""
-        for answer in call(f"{self.url}/v1/inbox?after={self.tickets}")["answers"]:
+        for answer in self.web.get(f"{self.url}/v1/inbox?after={self.tickets}")["answers"]:
             self.tickets += 1
             asked = self.pending.pop(answer["ticket"], None)
             if asked is None or answer["seq"] != self.tickets:

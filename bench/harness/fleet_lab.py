@@ -10,7 +10,7 @@ from argparse import Namespace
 from pathlib import Path
 from typing import Any
 
-from harness.fleet_hosts import Host, Zone
+from harness.fleet_hosts import Host, Web, Zone
 from harness.lab import call
 from harness.machine import Failure, Server, await_true
 
@@ -56,18 +56,14 @@ class FleetLab:
         self.sink.bind(("127.0.0.1", 0))
 
     def __enter__(self) -> "FleetLab":
-        parts = ["seeded = true\n", self._island("hq", 3, "*.fleet.", self.shared, self.on_demand)]
-        parts += [self._island(site, 1, "hq.", zone) for site, zone in self.zones.items()]
-        parts += [CONTACT.format(site, rate, LIGHT_S) for site, rate in self.rates.items()]
-        (self.home / "scenario.toml").write_text("\n".join(parts))
         try:
-            self._command("lab", "up", self.home / "scenario.toml")
+            self._start()
         except BaseException:
             self.__exit__()
             raise
-        self.token, self.emulator = self.endpoints["token"], self.endpoints["emulator"]
-        nodes = self.endpoints["nodes"]
-        self.sites = [Host(n["island"], n["http"]) for n in nodes if n["island"] != "hq"]
+        self.web, self.emulators = Web(self.endpoints), self.endpoints["emulators"]
+        nodes = [node for node in self.endpoints["nodes"] if node["island"] != "hq"]
+        self.sites = [Host(at["island"], at["dns"], at["http"], self.web) for at in nodes]
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -75,8 +71,21 @@ class FleetLab:
             process.kill()
             process.wait()
         self.sink.close()
+        self._stop()
+
+    def _start(self) -> None:
+        self._command("lab", "up", self._write_scenario())
+
+    def _stop(self) -> None:
         if self.folder.exists():
             self._command("lab", "down")
+
+    def _write_scenario(self) -> Path:
+        parts = ["seeded = true\n", self._island("hq", 3, "*.fleet.", self.shared, self.on_demand)]
+        parts += [self._island(site, 1, "hq.", zone) for site, zone in self.zones.items()]
+        parts += [CONTACT.format(site, rate, LIGHT_S) for site, rate in self.rates.items()]
+        (self.home / "scenario.toml").write_text("\n".join(parts))
+        return self.home / "scenario.toml"
 
     def _island(self, name: str, nodes: int, follows: str, *zones: Zone) -> str:
         for zone in zones:
@@ -108,32 +117,48 @@ class FleetLab:
 
         def look() -> object:
             for server, url in self.headquarters():
-                if server.serial("hq.") and call(f"{url}/v1/status")["role"] == "leader":
+                if server.serial("hq.") and self.web.get(f"{url}/v1/status")["role"] == "leader":
                     found.append((server, url))
             return found
 
         await_true("a leader at headquarters", look, 60)
         return found[0]
 
+    def usage(self, url: str) -> dict[str, float]:
+        """A gateway's `cpu_milliseconds`, `written_bytes` and `resident_bytes`."""
+        pattern = r"^interisland_process_(\w+?)(?:_total)? (\S+)"
+        found = re.findall(pattern, self.web.text(f"{url}/metrics"), re.M)
+        return {name: float(value) for name, value in found}
+
+    def kill(self, server: Server) -> None:
+        server.kill()
+
     def restart(self, dead: Server) -> None:
         self._command("lab", "start", dead.name)
         await_true(f"{dead.name} to answer", lambda: dead.serial("hq."), 120)
 
     def set_link(self, site: Host, state: str) -> None:
-        token = hashlib.sha256(self.token.encode()).hexdigest()
-        call(f"{self.emulator}/v1/links/hq/{site.island}/{state}", b"", token)
+        token = hashlib.sha256(self.web.token.encode()).hexdigest()
+        for emulator in self.emulators:
+            call(f"{emulator}/v1/links/hq/{site.island}/{state}", b"", token)
 
     def link_bytes(self) -> dict[tuple[str, str], int]:
-        return {(at["from"], at["to"]): at["bytes"] for at in call(f"{self.emulator}/v1/links")}
+        links = (link for emulator in self.emulators for link in call(f"{emulator}/v1/links"))
+        return {(at["from"], at["to"]): at["bytes"] for at in links}
+
+    def _link_addresses(self) -> list[str]:
+        configs = [self.folder / server.name / "node.toml" for server, _ in self.headquarters()]
+        return [re.findall(r'^link = "(.*)"', each.read_text(), re.M)[0] for each in configs]
+
+    def _place_for_novice(self) -> tuple[str, dict[str, int]]:
+        return "127.0.0.1", {kind: free_port() for kind in ("dns", "http", "peer", "link")}
 
     def join(self) -> Host:
         """Adds a site as an operator would. Its link does not pass the emulator."""
         name = f"novice{len(self.joined)}"
-        configs = [self.folder / server.name / "node.toml" for server, _ in self.headquarters()]
-        links = [re.findall(r'^link = "(.*)"', each.read_text(), re.M)[0] for each in configs]
-        ports = {kind: free_port() for kind in ("dns", "http", "peer", "link")}
+        links, (host, ports) = self._link_addresses(), self._place_for_novice()
         self._order(
-            *("site", "add", name, "--out", self.home / name, "--host", "127.0.0.1"),
+            *("site", "add", name, "--out", self.home / name, "--host", host),
             *("--headquarters", ",".join(links), "--bits-per-s", RATES[1]),
             *("--suffix", f"{name}.fleet.", "--replicate", "hq."),
             *(f"--{kind}-port={port}" for kind, port in ports.items()),
@@ -141,9 +166,9 @@ class FleetLab:
         with (self.home / name / "node.log").open("w") as log:
             words = [self.program, "node", self.home / name / f"{name}-1.toml", "--form"]
             self.joined.append(subprocess.Popen(words, stdout=log, stderr=log))
-        server = Server(name, f"127.0.0.1:{ports['dns']}", self.joined[-1].pid)
+        server = Server(name, f"{host}:{ports['dns']}", self.joined[-1].pid)
         await_true(f"{name} to answer", lambda: server.serial(f"{name}.fleet."), 120)
-        return Host(name, f"http://127.0.0.1:{ports['http']}")
+        return Host(name, server.dns, f"http://{host}:{ports['http']}", self.web)
 
     def enter_absent(self, count: int) -> None:
         """Each has the key and the contacts of a real site."""
@@ -165,7 +190,3 @@ class FleetLab:
         (self.home / "plan.toml").write_text("\n".join(plan))
         self._order("party", "add", self.home / "absent.toml")
         self._order("plan", "replace", self.home / "plan.toml")
-
-    def knows_the_plan(self, site: Host, leader: str) -> bool:
-        urls = (f"{url}/v1/admin/directory" for url in (site.url, leader))
-        return len({call(url, token=self.token)["plan_version"] for url in urls}) == 1

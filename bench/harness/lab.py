@@ -67,10 +67,16 @@ DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def call(url: str, body: bytes | None = None, token: str = "", seconds: float = 30) -> Any:
+    return json.loads(fetch(DIRECT, url, body, token, seconds))
+
+
+def fetch(
+    opener: urllib.request.OpenerDirector, url: str, body: bytes | None, token: str, seconds: float
+) -> bytes:
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     try:
-        with DIRECT.open(urllib.request.Request(url, body, headers), timeout=seconds) as reply:
-            return json.load(reply)
+        with opener.open(urllib.request.Request(url, body, headers), timeout=seconds) as reply:
+            return bytes(reply.read())
     except urllib.error.HTTPError as error:
         raise Failure(f"{url}: {error.code} {error.read().decode()[:500]}") from error
     except OSError as error:

@@ -75,6 +75,17 @@ def type_asked(query: bytes) -> int:
     return int(struct.unpack_from("!H", query, _after_name(query, HEADER_BYTES))[0])
 
 
+def records_in(reply: bytes) -> list[tuple[int, int, bytes]]:
+    """The type, TTL and data of each record, in any section."""
+    records, at = [], _after_name(reply, HEADER_BYTES) + 4
+    while at < len(reply):
+        at = _after_name(reply, at)
+        kind, _, ttl, size = struct.unpack_from("!HHIH", reply, at)
+        records.append((kind, ttl, reply[at + 10 : at + 10 + size]))
+        at += 10 + size
+    return records
+
+
 def serial_in(reply: bytes) -> int:
     """The serial in the answer to an SOA question, or 0."""
     if reply[6:8] != b"\0\1":

@@ -96,6 +96,7 @@ final class NodeReport implements StatusRoutes.Extras {
     }
     metrics.gauge(
         "zone_table_bytes", "Memory of the zone tables, off the heap.", ZoneTables.offHeapBytes());
+    ProcessUsage.addTo(metrics);
     ClusterStatus cluster = gateway.cluster().status();
     metrics.gauge(
         "log_committed", "The last log position known to be committed.", cluster.committed());

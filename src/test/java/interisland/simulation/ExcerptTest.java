@@ -8,7 +8,6 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.base.store.Folders;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
@@ -309,9 +308,9 @@ class ExcerptTest {
   }
 
   private Path backUp(Site of) {
-    Path folder = Folders.create(gateway(of).disk.root().resolve("backup"));
-    gateway(of).gateway().island().state().checkpoint(folder).run();
-    return Operator.copy(folder);
+    try (var pinned = world.await(gateway(of).gateway().cluster().pinCheckpoint())) {
+      return Operator.copy(pinned.folder());
+    }
   }
 
   private static void restore(Site island, Path backup) {

@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
+import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.SessionStream;
 import java.util.HashSet;
@@ -15,6 +17,8 @@ final class Leader {
   private static final long BEAT_PAUSE_REAL_MS = 1000;
   private static final long SHORTEST_BEAT_PAUSE_REAL_MS = 200;
   private static final int BEATS_A_BOUND = 4;
+  private static final int SITES_A_SLOT = 32;
+  private static final int SLOTS = 64;
 
   private final Context context;
   private final Supplier<Registry> registry;
@@ -125,9 +129,24 @@ final class Leader {
         context.atLeast(
             Math.min(usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
             SHORTEST_BEAT_PAUSE_REAL_MS);
-    return context.since(own.state.beat.time()) >= pause
+    return (context.since(own.state.beat.time()) >= pause || hasSlotCome(own, pause))
         && own.subscribers.keySet().stream()
             .anyMatch(island -> context.transport().room(island, Transport.Channel.DELTA) > 0);
+  }
+
+  /**
+   * The sites of a fleet beat in groups, which are spread over the pause. Headquarters then logs a
+   * group's heartbeats together, and never has to check a whole fleet's at once.
+   */
+  private boolean hasSlotCome(Feed own, long pause) {
+    Federation federation = registry.get().topology().federation;
+    Party self = federation.excerpt() == null ? null : federation.party(context.island());
+    if (self == null) {
+      return false;
+    }
+    long slot = self.number() / SITES_A_SLOT % SLOTS * pause / SLOTS;
+    return Math.floorDiv(context.replica().clock().now() - slot, pause)
+        > Math.floorDiv(own.state.beat.time() - slot, pause);
   }
 
   private void propose(FeedCommand command, Runnable then) {

@@ -3,7 +3,6 @@ package interisland.base.time;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
@@ -12,10 +11,14 @@ import java.util.function.BooleanSupplier;
 public final class Scheduler {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private record Task(long at, long order, Host owner, Runnable work) {}
+  private record Task(long at, long order, Host owner, Runnable work) implements Comparable<Task> {
+    @Override
+    public int compareTo(Task other) {
+      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
+    }
+  }
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private long nanos;
   private long order;
 
