@@ -696,6 +696,16 @@ paths:
       responses:
         "200": {description: "The federation that the site starts from.", content: {application/json: {schema: {$ref: "#/components/schemas/Federation"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites/remove:
+    post:
+      summary: Remove a site, and open those of its suffixes that come back to this island
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: site, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/keys/rotate:
     post:
       summary: Announce a new key
@@ -1248,6 +1258,7 @@ components:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}}
         versions: {type: object}
         titles: {type: array, items: {type: object}, description: "The deed and the open offers of each suffix that was ever offered. Left out if there are none."}
+        excerpt: {type: object, description: "At a site that knows only a part of the federation: its `site` name, and the `areas` below which unknown sites may have suffixes."}
     Party:
       description: "kind is ISLAND, RELAY or AGENT."
       type: object
@@ -1282,6 +1293,7 @@ components:
         plan_version: {type: integer}
         parties: {type: integer}
         neighbours_behind: {type: array, items: {type: string}}
+        free_number: {type: integer, description: "The lowest node number that no party is known to have had."}
         party: {type: string, description: "Whose directory it is."}
     Site:
       type: object

@@ -257,7 +257,7 @@ final class Gossip {
     writeBriefing(neighbour);
     noteIfBehind(peer(neighbour));
     Batches.cut(0, federationState.log.end(), lacking(peer(neighbour), 0))
-        .forEach(fragment -> post(CustodyQueue.reminders(neighbour), fragment));
+        .forEach(fragment -> post(CustodyQueue.reminders(neighbour), 0, fragment));
     reminded.put(neighbour, federationState.log.end());
   }
 
@@ -297,10 +297,11 @@ final class Gossip {
     peer.listening = false;
     peer.sent = peer.hailed ? from : log.end();
     long start = Math.max(0, from);
+    long readerLife = !peer.hailed && peer.gave > start ? peer.life : 0;
     (peer.hailed
             ? Batches.cut(0, 0, List.of())
             : Batches.cut(start, log.end(), lacking(peer, Math.max(start, peer.gave))))
-        .forEach(fragment -> post(peer.name, fragment));
+        .forEach(fragment -> post(lane(peer.name), readerLife, fragment));
   }
 
   /** A new site is about to be founded from its excerpt of all that is known here. */
@@ -357,8 +358,12 @@ final class Gossip {
     if (notice.life() > peer.life && peer.life != 0) {
       peer.restart();
       batches.forget(peer.name);
+      briefings.oweAll(peer.name);
     }
     peer.life = notice.life();
+    if (notice.readerLife() != 0 && notice.readerLife() != life) {
+      return;
+    }
     switch (notice.body()) {
       case Notice.Piece fragment -> read(peer, fragment);
       case Notice.Ack ack -> {
@@ -508,10 +513,14 @@ final class Gossip {
   }
 
   private void post(String party, Notice.Body body) {
-    post(new CustodyQueue(Packet.NOTICE_PRIORITY, party, federationState.self), body);
+    post(lane(party), 0, body);
   }
 
-  private void post(CustodyQueue lane, Notice.Body body) {
+  private CustodyQueue lane(String party) {
+    return new CustodyQueue(Packet.NOTICE_PRIORITY, party, federationState.self);
+  }
+
+  private void post(CustodyQueue lane, long readerLife, Notice.Body body) {
     String party = lane.destination();
     Topology topology = federationState.topology();
     if (topology.knows(party)) {
@@ -520,7 +529,8 @@ final class Gossip {
           body instanceof Notice.Ack || (body instanceof Notice.Piece piece && piece.from() == 0);
       Keyring usual = topology.keyring();
       for (Keyring voice : opening ? usual.voices() : List.of(usual)) {
-        byte[] sealed = voice.seal(party, Notice.context(), new Notice(life, body).toBytes());
+        byte[] sealed =
+            voice.seal(party, Notice.context(), new Notice(life, readerLife, body).toBytes());
         Packet packet =
             Packet.notice(topology.number(federationState.self), topology.number(party), sealed);
         notices.send(lane, packet);

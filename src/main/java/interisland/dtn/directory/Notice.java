@@ -10,12 +10,18 @@ import interisland.federation.trust.Keyring;
  * What one party's directory says to another's, in one packet.
  *
  * @param life the sender's. It rises whenever the sender may have forgotten something
+ * @param readerLife the only life of the receiver in which it may be read, or 0 for any. A batch
+ *     that leaves out what the receiver had is of no use once that has lost its state
  */
-record Notice(long life, Body body) {
+record Notice(long life, long readerLife, Body body) {
   static final int PIECE_BYTES = Packet.MAX_BYTES - Keyring.SEAL_OVERHEAD_BYTES - 64;
 
   /** The statements of one batch, compressed, come to about 20 MB at most. */
   static final int MAX_FRAGMENTS = 16_384;
+
+  Notice(long life, Body body) {
+    this(life, 0, body);
+  }
 
   /** The kinds of notice. */
   sealed interface Body {}
@@ -40,7 +46,7 @@ record Notice(long life, Body body) {
   }
 
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().varint(life);
+    ByteWriter out = new ByteWriter().varint(life).varint(readerLife);
     switch (body) {
       case Piece fragment ->
           out.u8(0)
@@ -59,9 +65,9 @@ record Notice(long life, Body body) {
 
   static Notice read(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    long life = in.varint();
     return new Notice(
-        life,
+        in.varint(),
+        in.varint(),
         switch (in.u8()) {
           case 0 ->
               new Piece(

@@ -101,9 +101,11 @@ final class Wishes {
   /** Takes an authority's briefing, which may hold anything. */
   void hear(Aside.Briefing briefing) {
     List<Name> answered = List.copyOf(briefing.answered());
+    // A site that was rebuilt from a whole file is briefed all the same.
+    boolean outgrown = !hasExcerpt() && state.last != null;
     directory.learn(
         briefing.part(),
-        hasExcerpt() && !briefing.complete()
+        !outgrown && !briefing.complete()
             ? new Excerpt(directory.self, List.copyOf(briefing.areas()))
             : null);
     answered.stream().filter(state.asked::contains).forEach(state.answered::add);

@@ -55,6 +55,23 @@ class GossipTest {
   }
 
   @Test
+  void aBatchThatLeavesOutWhatAPartyGaveIsNotReadInItsNextLife() {
+    Parties parties = new Parties(2, 1, 1);
+    parties.book(0).publish(List.of(new Statement.Contacts(Parties.link(0, 1))), parties.now);
+    parties.settle();
+    parties.start("p0", parties.founded, CheapCurves.key("p0"));
+    parties.cutOff.add("p0");
+    parties.settle();
+    parties.cutOff.clear();
+
+    parties.at(1).begin(parties.newKey().privateText());
+    parties.settle();
+    parties.passDays(2);
+
+    parties.assertAgreed();
+  }
+
+  @Test
   void anOrdinaryIslandCanSpeakOnlyOfItsOwnKeys() {
     Parties parties = new Parties(3, 2, 1);
     Federation before = parties.book(0).federation();
