@@ -114,6 +114,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [transport-in-the-log](transport-in-the-log.md) | how much of the transport the log holds |
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
+| [directory-excerpts](directory-excerpts.md) | how a site hears only what concerns it, and still denies no name wrongly |
+| [fleet-at-size](fleet-at-size.md) | a day of 2,000 sites, simulated and on separate machines |
 | [fleet-costs](fleet-costs.md) | silent sites, joins, and storing a change once for 2,000 sites |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
 | [pulses](pulses.md) | heartbeats outside the ordered stream |

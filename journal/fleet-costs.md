@@ -47,7 +47,7 @@ A plan of up to 32 contacts still travels whole, so that one order replaces all 
 Three more things grew with the fleet. Each statement went back to the neighbour that gave it. A new site was sent every earlier join. And if headquarters holds the suffix above its sites, its zone list names them all, and went whole at each join.
 A join of that kind now costs 2,355 bytes at 60 sites and 2,352 at 3, of which 1 KiB is the deed's padded papers. An order's routine parts also share one signature and one save.
 
-**Not done: nothing for a site that need not know.** A site must know a suffix to tell a miss from `REFUSED`, so putting the news off would refuse names that exist. A way is to mark the sites' common parent as an area whose unknown names miss and are asked of
+**Nothing for a site that need not know** came [later](directory-excerpts.md). A site must know a suffix to tell a miss from `REFUSED`, so putting the news off would refuse names that exist. A way is to mark the sites' common parent as an area whose unknown names miss and are asked of
 headquarters, which then sends its log. It also needs that log sent when an unknown site first writes, and a rule for key rotations, which now wait for every party. A join costs a site as much as two minutes of heartbeats.
 
 ## A change is stored once

@@ -91,6 +91,14 @@ public record Federation(
     return new Federation(parties, others, versions, titles, excerpt);
   }
 
+  /** The names of the islands. The caller should keep the result. */
+  public Set<String> islands() {
+    return parties.stream()
+        .filter(party -> party.kind() == Party.Kind.ISLAND)
+        .map(Party::name)
+        .collect(Collectors.toSet());
+  }
+
   public boolean isIsland(String name) {
     Party party = party(name);
     return party != null && party.kind() == Party.Kind.ISLAND;

@@ -8,6 +8,7 @@ import interisland.federation.Title;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class Conveyancing {
    * ever governed needs nothing, since its entry gives it generation 0.
    */
   static List<Statement.Transfer> ordered(Federation before, Federation after, long now) {
+    Set<String> islands = after.islands();
     Deeds held = before.deeds();
     Deeds wanted = after.wishes();
     List<Statement.Transfer> transfers = new ArrayList<>();
@@ -38,7 +40,7 @@ final class Conveyancing {
       Title title = before.title(suffix);
       long generation =
           Math.max(now, Math.max(deed.generation(), title == null ? 0 : title.generation()) + 1);
-      if (after.isIsland(deed.holder())) {
+      if (islands.contains(deed.holder())) {
         // A suffix that nobody is to have stays with its holder, and so does what that has hidden.
         String taker = Objects.requireNonNullElse(wanted.holder(suffix), deed.holder());
         boolean onlyInItsEntry = title == null && wanted.at(suffix) == null;
@@ -64,13 +66,14 @@ final class Conveyancing {
 
   /** The records that keep a change which goes no further from moving any suffix. */
   static List<Title> unmoved(Federation before, Federation after) {
+    Set<String> islands = after.islands();
     Deeds held = before.deeds();
     Deeds next = after.deeds();
     List<Title> titles = new ArrayList<>();
     for (Name suffix : suffixes(before, after)) {
       Deed deed = held.of(suffix);
       if (deed != null
-          && after.isIsland(deed.holder())
+          && islands.contains(deed.holder())
           && !Objects.equals(held.at(suffix), next.at(suffix))) {
         titles.add(Title.of(suffix, held.at(suffix), List.of()));
       }

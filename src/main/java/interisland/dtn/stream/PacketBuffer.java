@@ -116,7 +116,7 @@ final class PacketBuffer implements Link.Keeper {
 
   @Override
   public void progressed(Progress progress) {
-    report(new TransportCommand.Sent(term, progress));
+    report(TransportCommand.Sent.of(term, progress));
   }
 
   @Override

@@ -1,6 +1,9 @@
 package interisland.dtn.stream;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.github.luben.zstd.Zstd;
+import interisland.base.codec.Cbor;
+import interisland.base.codec.Compression;
 import interisland.cluster.state.Command;
 import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Progress;
@@ -49,5 +52,18 @@ public sealed interface TransportCommand extends Command<Boolean> {
   /** Adds to each neighbour's bytes of the month. */
   record Count(SortedMap<String, Long> bytes) implements TransportCommand {}
 
-  record Sent(long term, Progress progress) implements TransportCommand {}
+  /** A sender's progress. A fleet's is mostly repeated names, so it is logged compressed. */
+  record Sent(long term, int length, byte[] packed) implements TransportCommand {
+    static Sent of(long term, Progress progress) {
+      byte[] plain = Cbor.encode(progress);
+      return new Sent(term, plain.length, Compression.compress(plain, 1));
+    }
+
+    Progress progress() {
+      return Cbor.decode(
+          Compression.run(
+              "a sender's progress does not decompress", () -> Zstd.decompress(packed, length)),
+          Progress.class);
+    }
+  }
 }

@@ -26,7 +26,7 @@ final class WarmUp {
                 List.of(new Arrival("", 0, 0, new byte[0]))),
             new TransportCommand.Deliver(),
             new TransportCommand.Acknowledge(List.of()),
-            new TransportCommand.Sent(
+            TransportCommand.Sent.of(
                 0, new Progress(flights, flights, List.of(new Progress.Release(lane, 0, 0)))))
         .forEach(command -> Cbor.decode(Cbor.encode(command), TransportCommand.class));
     if (known.knows(known.self())) {

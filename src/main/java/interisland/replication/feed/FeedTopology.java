@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -44,7 +43,8 @@ final class FeedTopology {
   private final Deeds wishes;
   private final Map<Name, Title> titles;
   private final List<Title> offered;
-  private final Set<String> islands = new HashSet<>();
+  private final Set<String> islands;
+  private final Map<String, Party> parties = new HashMap<>();
   private final Map<String, String> upstreams = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
 
@@ -57,11 +57,8 @@ final class FeedTopology {
     this.federation = federation;
     this.routes = routes;
     this.self = self;
-    for (Party party : federation.parties()) {
-      if (party.kind() == Party.Kind.ISLAND) {
-        islands.add(party.name());
-      }
-    }
+    islands = federation.islands();
+    federation.parties().forEach(party -> parties.put(party.name(), party));
     deeds = federation.deeds();
     wishes = federation.wishes();
     titles = federation.titles().stream().collect(Collectors.toMap(Title::suffix, title -> title));
@@ -89,6 +86,10 @@ final class FeedTopology {
 
   boolean isIsland(String name) {
     return islands.contains(name);
+  }
+
+  @Nullable Party party(String name) {
+    return parties.get(name);
   }
 
   Deeds deeds() {

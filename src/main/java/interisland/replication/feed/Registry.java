@@ -227,7 +227,7 @@ final class Registry {
           feed.dropSubscriber(subscriber.island);
         }
       }
-      noteKeys(feed, now.federation.party(origin));
+      noteKeys(feed, now.party(origin));
       if (!feed.own) {
         moves.dropUnwanted(replicas, feed);
         rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);

@@ -505,7 +505,7 @@ class TransportTest {
     Island.Gateway gateway = new Island(space, "a").gateways.getFirst();
     space.run(SECOND);
     Flight flight = new Flight("b", 1, 0, new CustodyQueue(1, "b", "a"), 0, 1, Space.START);
-    var late = new TransportCommand.Sent(0, new Progress(List.of(flight), List.of(), List.of()));
+    var late = TransportCommand.Sent.of(0, new Progress(List.of(flight), List.of(), List.of()));
     var applied = gateway.state.propose(late);
     space.run(SECOND);
     assertThat(applied).isCompleted();

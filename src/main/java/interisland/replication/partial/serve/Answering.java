@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The origin's side: other islands' requests, and the replies. The state loop owns it. */
 public final class Answering {
+  private static final int QUIET_A_TURN = 64;
+
   private final StateContext replica;
   private final Transport transport;
   private final Subscriptions subscriptions;
   private final Map<String, List<LeaderTask>> chores = new HashMap<>();
+  private int round;
 
   public Answering(StateContext replica, Transport transport, Subscriptions subscriptions) {
     this.replica = replica;
@@ -28,9 +31,15 @@ public final class Answering {
     transport.listen(Transport.Channel.REQUEST, new Requests());
   }
 
+  /** Those that wait only for a heartbeat take turns, if they are many. */
   public void lead() {
+    int rounds = Math.max(1, Math.ceilDiv(subscriptions.subscribers().size(), QUIET_A_TURN));
+    round = (round + 1) % rounds;
+    int place = 0;
     for (NameSubscriber subscriber : subscriptions.subscribers()) {
-      chores.computeIfAbsent(subscriber.island, this::choresFor).forEach(LeaderTask::lead);
+      if (place++ / QUIET_A_TURN == round || !subscriber.isQuiet()) {
+        chores.computeIfAbsent(subscriber.island, this::choresFor).forEach(LeaderTask::lead);
+      }
     }
   }
 

@@ -109,6 +109,11 @@ public final class NameSubscriber {
     }
   }
 
+  /** Whether it has asked for nothing, and is owed no news. */
+  boolean isQuiet() {
+    return asked.isEmpty() && heldUp.isEmpty() && due.isEmpty() && !hasMarks() && sweep == null;
+  }
+
   boolean hasMarks() {
     return marks.hasNext(swept());
   }
