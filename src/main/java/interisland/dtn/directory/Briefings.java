@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -40,15 +40,15 @@ final class Briefings {
     /** Whether it has outgrown its excerpt, and is sent every statement. */
     boolean complete;
 
-    SortedSet<String> topics = new TreeSet<>();
+    NavigableSet<String> topics = new TreeSet<>();
     List<Name> names = List.of();
     List<ZonePattern> patterns = List.of();
 
     /** What its next briefing must hold: all that it should know, or these topics and answers. */
     boolean owedAll;
 
-    SortedSet<String> owedTopics = new TreeSet<>();
-    SortedSet<Name> owedAnswers = new TreeSet<>();
+    NavigableSet<String> owedTopics = new TreeSet<>();
+    NavigableSet<Name> owedAnswers = new TreeSet<>();
 
     boolean isOwed() {
       return owedAll || !owedTopics.isEmpty() || !owedAnswers.isEmpty();

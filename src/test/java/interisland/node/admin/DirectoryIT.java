@@ -151,6 +151,25 @@ class DirectoryIT {
   }
 
   @Test
+  void aRemovedSitesSuffixComesBackOpenAndItsNumberIsNotGivenAgain() throws IOException {
+    try (RunningLab lab = RunningLab.up("removal", SCENARIO)) {
+      String add =
+          "site add %2$s --out=%1$s/%2$s --suffix=%2$s.earth. --host=127.0.0.1 --link-port=%3$d --headquarters=127.0.0.1:%3$d --bits-per-s=9600";
+      Path folder = lab.lab().folder();
+      Object[] shop = add.formatted(folder, "shop", FreePorts.next()).split(" ");
+      Object[] ship = add.formatted(folder, "ship", FreePorts.next()).split(" ");
+      assertThat(at(lab, "earth", shop).ok()).contains("number 4");
+
+      at(lab, "earth", "site", "remove", "shop").ok();
+
+      at(lab, "earth", "update", "--zone", "earth.", "--add", "till.shop.earth. 60 A 10.0.0.7")
+          .ok();
+      eventually(() -> assertThat(lab.dig("tharsis-1", "till.shop.earth.")).contains("10.0.0.7"));
+      assertThat(at(lab, "earth", ship).ok()).contains("number 5");
+    }
+  }
+
+  @Test
   void aNewIslandJoinsAndIsTakenBackWithNewKeys() throws Exception {
     try (RunningLab lab = RunningLab.up("newcomer", SCENARIO)) {
       Path shared = lab.lab().folder();
