@@ -40,6 +40,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Outlines;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class Partials implements StateModule<PartialCommand> {
   private final Answering answering;
   private final LeaderTask marking;
   private final LeaderTask following;
+  private final Outlines outlines = new Outlines();
   private final Usage usage = new Usage();
   private final List<PartialListener> listeners = new ArrayList<>();
   private NameResolver resolver = (_, _, _) -> true;
@@ -255,6 +257,11 @@ public final class Partials implements StateModule<PartialCommand> {
     return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
   }
 
+  /** The same without the records. */
+  public Answer outline(Name name, int type) {
+    return outlines.of(replica.zones().snapshot(), name, type, replica.time());
+  }
+
   /** Whether {@link #want} has nothing left to do for a missing name. It changes nothing. */
   public boolean isComing(Name name, int type) {
     Zones zones = replica.zones().snapshot();
@@ -434,7 +441,10 @@ public final class Partials implements StateModule<PartialCommand> {
     switch (command) {
       case PartialCommand.Ask ask -> asking.ask(ask.origin(), ask.maxBytes(), false);
       case PartialCommand.AskInBulk ask -> asking.ask(ask.origin(), ask.maxBytes(), true);
-      case PartialCommand.Release release -> asking.release(release.origin());
+      case PartialCommand.Release release -> {
+        asking.release(release.origin());
+        listeners.forEach(PartialListener::released);
+      }
       case PartialCommand.Prepare prepare -> asking.prepare(prepare.origin());
       case PartialCommand.Review review -> review(review);
       case PartialCommand.Answer answer ->
