@@ -2,7 +2,9 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -42,7 +43,8 @@ final class FeedTopology {
   private final Deeds wishes;
   private final Map<Name, Title> titles;
   private final List<Title> offered;
-  private final Set<String> islands = new HashSet<>();
+  private final Set<String> islands;
+  private final Map<String, Party> parties = new HashMap<>();
   private final Map<String, String> upstreams = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
 
@@ -55,11 +57,8 @@ final class FeedTopology {
     this.federation = federation;
     this.routes = routes;
     this.self = self;
-    for (Party party : federation.parties()) {
-      if (party.kind() == Party.Kind.ISLAND) {
-        islands.add(party.name());
-      }
-    }
+    islands = federation.islands();
+    federation.parties().forEach(party -> parties.put(party.name(), party));
     deeds = federation.deeds();
     wishes = federation.wishes();
     titles = federation.titles().stream().collect(Collectors.toMap(Title::suffix, title -> title));
@@ -87,6 +86,10 @@ final class FeedTopology {
 
   boolean isIsland(String name) {
     return islands.contains(name);
+  }
+
+  @Nullable Party party(String name) {
+    return parties.get(name);
   }
 
   Deeds deeds() {
@@ -140,6 +143,24 @@ final class FeedTopology {
           origin -> result.computeIfAbsent(origin, key -> new ArrayList<>()).add(pattern));
     }
     return result;
+  }
+
+  /** Whether the pattern may choose a zone of a site that this island's excerpt leaves out. */
+  boolean reachesArea(ZonePattern pattern) {
+    Excerpt excerpt = federation.excerpt();
+    return excerpt != null
+        && excerpt.areas().stream()
+            .anyMatch(area -> pattern.base().isWithin(area) || pattern.matches(area));
+  }
+
+  /** At a site, its headquarters. */
+  String nearestAuthority() {
+    return federation.parties().stream()
+        .filter(Party::authority)
+        .map(Party::name)
+        .filter(name -> !name.equals(self))
+        .min(Comparator.comparingLong(name -> lightMs.getOrDefault(name, Long.MAX_VALUE)))
+        .orElse(Deed.NOBODY);
   }
 
   /** Our next island towards an origin. */
