@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -80,7 +79,7 @@ final class Gossip {
 
   private long life;
   private @Nullable Topology indexed;
-  private SortedSet<String> neighbours = new TreeSet<>();
+  private NavigableSet<String> neighbours = new TreeSet<>();
 
   /** The neighbours that lack some of our log, while that ends at {@link #behindAt}. */
   private NavigableSet<String> behind = new TreeSet<>();
@@ -162,7 +161,7 @@ final class Gossip {
   }
 
   private NavigableSet<String> behind() {
-    SortedSet<String> all = neighbours();
+    NavigableSet<String> all = neighbours();
     if (behindAt != federationState.log.end()) {
       behindAt = federationState.log.end();
       behind =
@@ -491,7 +490,7 @@ final class Gossip {
    * The custodians that we have contacts with, straight or through agents, and the parties that we
    * brief or are briefed by.
    */
-  private SortedSet<String> neighbours() {
+  private NavigableSet<String> neighbours() {
     Topology topology = federationState.topology();
     if (!topology.equals(indexed)) {
       indexed = topology;
