@@ -11,7 +11,7 @@ import interisland.federation.Party;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,8 @@ final class Wishes {
   /** All that is stored. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   private static final class State {
-    SortedSet<Name> asked = new TreeSet<>();
-    SortedSet<Name> answered = new TreeSet<>();
+    NavigableSet<Name> asked = new TreeSet<>();
+    NavigableSet<Name> answered = new TreeSet<>();
     List<ZonePattern> patterns = List.of();
     @Nullable Addressed last;
 
@@ -57,8 +57,8 @@ final class Wishes {
     return state.last == null ? null : state.last.authority;
   }
 
-  SortedSet<Name> answered() {
-    return Collections.unmodifiableSortedSet(state.answered);
+  NavigableSet<Name> answered() {
+    return Collections.unmodifiableNavigableSet(state.answered);
   }
 
   /** Says whether the answer is still to come. One name more than the limit stands for the rest. */
