@@ -5,6 +5,6 @@ Found by seed 430 of the simulation, on a path that drops large datagrams, with 
 **How it shows.** `bad-letter` says that a batch of statements does not decompress. The batch is discarded unacknowledged, and no statement of it is applied.
 
 **Cause, by reading.** A batch is known by its positions in the sender's log and its number of pieces. Two batches with other contents can share those, and a piece of each then makes one whole.
-`BatchesTest` shows that such pieces are joined, and is expected to fail. We did not trace the seed's own pieces.
+`BatchesTest` showed that such pieces were joined. We did not trace the seed's own pieces.
 
-**A fix** would put a checksum of the batch in each piece and in the stored rows.
+**Fixed** by a check of the batch in each piece and in the stored rows. The converter drops unfinished batches.

@@ -5,6 +5,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.codec.Compression;
+import interisland.base.codec.Sha256;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ final class Batches {
   /** Statements, and the position in the sender's log that they reach. */
   record Batch(long to, List<Statement.Signed> statements) {}
 
-  private record Waiting(long from, long to, int count, int arrived) {}
+  private record Waiting(long from, long to, int check, int count, int arrived) {}
 
   private final Store store;
 
@@ -46,12 +47,14 @@ final class Batches {
             .raw(Compression.compress(plain.toBytes(), Zstd.defaultCompressionLevel()))
             .toBytes();
     int count = Math.ceilDiv(packed.length, Notice.PIECE_BYTES);
+    int check = new ByteReader(Sha256.of(packed)).u32();
     List<Notice.Piece> fragments = new ArrayList<>();
     for (int at = 0; at < packed.length; at += Notice.PIECE_BYTES) {
       fragments.add(
           new Notice.Piece(
               from,
               to,
+              check,
               fragments.size(),
               count,
               Arrays.copyOfRange(packed, at, Math.min(packed.length, at + Notice.PIECE_BYTES))));
@@ -65,7 +68,8 @@ final class Batches {
         || all.stream().mapToLong(Waiting::arrived).sum() >= 4L * Notice.MAX_FRAGMENTS) {
       forget(neighbour);
     }
-    Waiting batch = new Waiting(fragment.from(), fragment.to(), fragment.count(), 0);
+    Waiting batch =
+        new Waiting(fragment.from(), fragment.to(), fragment.check(), fragment.count(), 0);
     byte[] key = key(PIECES, neighbour, batch).u32(fragment.index()).toBytes();
     if (fragment.index() < fragment.count() && store.get(key) == null) {
       byte[] row = store.get(key(INBOX, neighbour, batch).toBytes());
@@ -73,7 +77,8 @@ final class Batches {
       store.put(key, fragment.bytes());
       store.put(
           key(INBOX, neighbour, batch).toBytes(),
-          Cbor.encode(new Waiting(batch.from(), batch.to(), batch.count(), arrived + 1)));
+          Cbor.encode(
+              new Waiting(batch.from(), batch.to(), batch.check(), batch.count(), arrived + 1)));
     }
   }
 
@@ -132,6 +137,7 @@ final class Batches {
         .text(neighbour)
         .u64(batch.from())
         .u64(batch.to())
+        .u32(batch.check())
         .u32(batch.count());
   }
 }

@@ -20,8 +20,11 @@ record Notice(long life, Body body) {
   /** The kinds of notice. */
   sealed interface Body {}
 
-  /** Part of the batch that holds the sender's log after one position, up to another. */
-  record Piece(long from, long to, int index, int count, byte[] bytes) implements Body {}
+  /**
+   * Part of the batch that holds the sender's log after one position, up to another. Two batches of
+   * the same stretch can differ, so a check of the whole tells them apart.
+   */
+  record Piece(long from, long to, int check, int index, int count, byte[] bytes) implements Body {}
 
   /** The sender has read the receiver's log, as of that life, up to this position. */
   record Ack(long theirLife, long position) implements Body {}
@@ -46,6 +49,7 @@ record Notice(long life, Body body) {
           out.u8(0)
               .varint(fragment.from())
               .varint(fragment.to())
+              .u32(fragment.check())
               .varint(fragment.index())
               .varint(fragment.count())
               .sized(fragment.bytes());
@@ -67,6 +71,7 @@ record Notice(long life, Body body) {
               new Piece(
                   in.varint(),
                   in.varint(),
+                  in.u32(),
                   in.count(MAX_FRAGMENTS - 1),
                   in.count(MAX_FRAGMENTS),
                   in.sized());

@@ -23,6 +23,7 @@ final class Steps {
           new PlacesStep(), //
           new LocalNamesStep(), //
           new VersionsStep(), //
+          new BatchesStep(),
           new RelayStep());
 
   private Steps() {}

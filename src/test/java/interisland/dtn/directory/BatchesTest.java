@@ -1,8 +1,7 @@
 package interisland.dtn.directory;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.store.MemoryStore;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,14 +9,14 @@ import org.junit.jupiter.api.Test;
 
 class BatchesTest {
   @Test
-  @KnownBug("pieces_of_two_batches_are_joined")
   void piecesOfTwoBatchesForTheSamePositionsAreNotJoined() {
     Batches batches = new Batches(new MemoryStore());
     batches.keep("mars", batch(1, 100).getFirst());
     batches.keep("mars", batch(2, 200).getLast());
-    assertThatCode(() -> batches.take("mars", 0))
-        .as("pieces_of_two_batches_are_joined")
-        .doesNotThrowAnyException();
+    assertThat(batches.take("mars", 0)).isEmpty();
+
+    batches.keep("mars", batch(2, 200).getFirst());
+    assertThat(batches.take("mars", 0)).isPresent();
   }
 
   private static List<Notice.Piece> batch(long seed, int bytesOverOnePiece) {

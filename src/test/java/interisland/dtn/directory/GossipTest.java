@@ -174,7 +174,7 @@ class GossipTest {
       byte[] plain =
           i % 2 == 0
               ? junk
-              : new Notice(parties.at(1).gossip().life(), new Notice.Piece(0, i, 0, 1, junk))
+              : new Notice(parties.at(1).gossip().life(), new Notice.Piece(0, i, 0, 0, 1, junk))
                   .toBytes();
       parties
           .at(0)

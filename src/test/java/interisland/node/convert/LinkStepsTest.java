@@ -126,6 +126,21 @@ class LinkStepsTest {
     }
   }
 
+  /** The samples have no unfinished batch, so these rows are laid out as 0.4 wrote them. */
+  @Test
+  void anUnfinishedBatchOfTheDirectoryIsDropped() {
+    Store store = new MemoryStore();
+    store.put(
+        Keyspace.DIRECTORY.key(4).text("earth").u64(0).u64(9).u32(2).toBytes(),
+        Cbor.encode(Map.of("from", 0, "to", 9, "count", 2, "arrived", 1)));
+    store.put(
+        Keyspace.DIRECTORY.key(5).text("earth").u64(0).u64(9).u32(2).u32(0).toBytes(), new byte[1]);
+
+    new BatchesStep().rewriteRelay(store, store);
+
+    assertThat(rows(store, new ByteWriter().u8(Keyspace.DIRECTORY.code()))).isEmpty();
+  }
+
   /** Converts a long list that adds zone 7 and removes zone 3, and whose intake is in this pass. */
   private static Store withLongList(String pass) {
     byte[] table =
