@@ -80,6 +80,10 @@ final class PeerStreams {
   /** When we last found that we had forgotten messages within an epoch, or 0. */
   public long startedOverAt;
 
+  /** Whether this island has been restored since then. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean restoredSince;
+
   /** 0 until we have heard from it. */
   public long theirEpoch;
 

@@ -31,7 +31,9 @@ final class StreamAlarms {
 
   /** Nothing is awaited of a party that is no longer in the federation. */
   void check(PeerStreams them, boolean isParty) {
-    if (them.ourEpoch == replica.epoch() && them.startedOverAt > them.ourEpoch) {
+    if (them.ourEpoch == replica.epoch()
+        && them.startedOverAt > them.ourEpoch
+        && !them.restoredSince) {
       raiseRolledBack(replica, them.island);
     }
     long settled = 0;

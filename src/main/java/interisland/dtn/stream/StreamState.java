@@ -456,6 +456,7 @@ final class StreamState {
   private void startOver(PeerStreams them) {
     StreamAlarms.raiseRolledBack(replica, them.island);
     them.startedOverAt = Math.max(them.announcedEpoch() + 1, replica.time());
+    them.restoredSince = false;
     correspondents.restart(them, false);
     them.owesAck = true;
     announceRestart(them);

@@ -126,6 +126,12 @@ final class StreamTable {
     } else if (them.ourEpoch != replica.epoch()) {
       restart(them, false);
       them.owesAck = true;
+      them.restoredSince = them.startedOverAt != 0;
+      if (them.startedOverAt >= replica.epoch()) {
+        // The clocks were ahead at the start over, and the other island must still see a later
+        // life.
+        them.startedOverAt += Math.max(1, replica.epoch() - them.ourEpoch);
+      }
     }
     them.ourEpoch = replica.epoch();
     changed.put(island, them);

@@ -2,7 +2,6 @@ package interisland.dtn.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.time.Scheduler;
@@ -32,16 +31,17 @@ class StreamAlarmsTest {
 
   /** A start over takes its number from the clock, which a restore's epoch then does not pass. */
   @Test
-  @KnownBug("rolled-back-outlives-restore")
   void aRestoreEndsTheAlarmOfARollbackThatWasFoundWithTheClocksAhead() {
     var state = new LocalReplica("earth", new ZoneTables(), new Scheduler(), () -> 1000).state;
     StreamTable streams = new StreamTable(state);
-    streams.change("mars").startedOverAt = state.epoch() + 86_400_000;
+    long startedOverAt = state.epoch() + 86_400_000;
+    streams.change("mars").startedOverAt = startedOverAt;
 
     state.found(state.epoch() + 2, 2000);
     alarmsOfIdleStreams(state).check(streams.change("mars"), true);
 
-    assertThat(state.alarms().active()).as("rolled-back-outlives-restore").isEmpty();
+    assertThat(state.alarms().active()).isEmpty();
+    assertThat(streams.change("mars").announcedEpoch()).isGreaterThan(startedOverAt);
   }
 
   private static StreamAlarms alarmsOfIdleStreams(StateContext state) {
