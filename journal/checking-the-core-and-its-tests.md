@@ -40,6 +40,7 @@ A peer keeps the move in memory only. By the code, one that restarts while it he
 
 Seed 9108 of the simulation fails P5, with and without that mend. A lone gateway is restored, and its disk fills before `resume`. Its own names then need tickets, and the refusal comes after 1 s, where P5 allows 50 ms.
 `LogIssuer` has long waited that second to learn whether the log still runs. The invariant is unchanged, and `KnownBugsTest` has the case. The other 49 seeds from 9100 pass.
+The wait is now 25 ms. On a nearly full disk the log issues no ticket and can only find an earlier one, so little is lost if a slow commit makes that a refusal.
 
 ## The changed tests
 

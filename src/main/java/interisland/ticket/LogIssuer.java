@@ -26,8 +26,11 @@ final class LogIssuer {
    */
   private static final int MAX_PROPOSED_PER_ADDRESS = 256;
 
-  /** Full disks may have stopped the log, and then only waiting would tell. */
-  private static final int FULL_DISK_PATIENCE_MS = 1000;
+  /**
+   * Full disks may have stopped the log, and then only waiting would tell. The log could only find
+   * an earlier ticket, so the refusal comes within a lookup's 50 ms.
+   */
+  private static final int FULL_DISK_PATIENCE_MS = 25;
 
   private final Tickets tickets;
   private final StateContext replica;

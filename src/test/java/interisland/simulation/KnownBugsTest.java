@@ -43,9 +43,8 @@ class KnownBugsTest {
     assertThat(served).as("K76").isTrue();
   }
 
-  /** Seed 9108 meets this with an own name, on an island that awaits `resume`. */
+  /** On an island that awaits `resume`, even its own names are misses. */
   @Test
-  @KnownBug("full-disk-refuses-late")
   void aGatewayThatItsDiskHasStoppedRefusesAMissAtOnce() {
     world = new World(linked(island("earth", 1), island("mars", 1)), 1).start();
     machine("mars").disk.setFreeBytes(0);
@@ -60,7 +59,7 @@ class KnownBugsTest {
 
     world.run(1100);
     assertThat(ticket.exceptionNow()).hasMessageContaining("disk is nearly full");
-    assertThat(atOnce).as("full-disk-refuses-late").isTrue();
+    assertThat(atOnce).isTrue();
   }
 
   private Future<?> missAtMars(String host) {
