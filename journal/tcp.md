@@ -36,3 +36,16 @@ Sixteen of them displace a real caller, which dials again. So someone who has re
 | `tshark` 4.0 | reads a whole session, joins its segments, and finds every CRC good |
 
 No other agent was tried, nor a connection with real loss or delay. The simulation of whole federations has no TCP; `ConnectionTest` runs one hop in each state of a connection.
+
+## A second reading
+
+An independent check read `dtn.tcp` and `Custody` for ways to lose a message or stall. It found no loss, since a packet stays in custody until it is reported. It found these stalls.
+
+| stall | mend |
+|---|---|
+| With a backlog both ways on a link far below its planned rate, acknowledgements wait behind the peer's own bundles. After 30 s the connection was closed, perhaps before any bundle was whole. | A segment that arrives counts as movement. |
+| STCP has no acknowledgements, so a connection that a NAT had forgotten took writes until the kernel gave up. | It is closed and dialled again when its neighbour falls silent. |
+| An STCP connection was greeted each minute for ever. The answers could hide that data went to a gateway which kept none. | It is greeted once. This has no test. |
+| A late report of spending [stopped a capped link](daily-caps.md#caps-that-bind). | The higher total stays. |
+
+The first two are tested at the session, and not on a slow or forgetful network.

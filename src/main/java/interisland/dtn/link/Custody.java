@@ -225,10 +225,17 @@ public final class Custody {
     progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
     release(progress.released());
     progress.ended().forEach(flight -> store.delete(key(flight)));
-    progress.spent().forEach(each -> store.put(spendingKey(each.party()), Cbor.encode(each)));
+    progress.spent().forEach(this::raise);
     if (progress.silent() != null) {
       silent = Set.copyOf(progress.silent());
       store.put(SILENT, Cbor.encode(progress.silent()));
+    }
+  }
+
+  /** A report that had to be repeated may come after a later one, for which its sender waits. */
+  private void raise(Spending next) {
+    if (spending(next.party()).filter(last -> last.total() > next.total()).isEmpty()) {
+      store.put(spendingKey(next.party()), Cbor.encode(next));
     }
   }
 

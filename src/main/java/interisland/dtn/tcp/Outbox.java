@@ -59,7 +59,7 @@ final class Outbox {
     return control.isEmpty() ? data.poll() : control.remove();
   }
 
-  /** The peer has taken a part of a bundle. */
+  /** A part of a bundle has crossed, either way. */
   synchronized void moved() {
     movedAt = System.nanoTime();
   }
@@ -97,7 +97,7 @@ final class Outbox {
     return offeredAt.isEmpty() ? Duration.ZERO : since(offeredAt.sequencedValues().getFirst());
   }
 
-  /** How long bundles have waited with no part of any taken. */
+  /** How long bundles have waited while nothing crossed. */
   synchronized Duration standstill() {
     return offeredAt.isEmpty() ? Duration.ZERO : since(movedAt);
   }

@@ -47,6 +47,9 @@ abstract sealed class Session permits StcpSession, TcpclSession {
 
   abstract void written(long transfer);
 
+  /** Whether the peer answers here. If not, nothing shows that the connection has died. */
+  abstract boolean isTwoWay();
+
   /** What is written after a {@link #keepalivePause} with nothing else. It may be empty. */
   abstract byte[] keepalive();
 

@@ -41,6 +41,11 @@ final class StcpSession extends Session {
   }
 
   @Override
+  boolean isTwoWay() {
+    return false;
+  }
+
+  @Override
   byte[] keepalive() {
     return new byte[Integer.BYTES];
   }

@@ -149,6 +149,8 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   public void silent(String party) {
     Peer peer = peers.get(party);
     if (peer != null) {
+      // The kernel would keep a dead connection for a quarter of an hour.
+      firstSession(party).filter(session -> !session.isTwoWay()).ifPresent(Session::close);
       Collections.rotate(peer.sessions, -1);
     } else {
       datagrams.silent(party);
@@ -225,8 +227,12 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   private void begun(String party, Peer peer, Session session) {
     add(party, peer, session);
-    unanswered.add(session);
-    greet(party, session, FIRST_GREETING_MS);
+    if (session.isTwoWay()) {
+      unanswered.add(session);
+      greet(party, session, FIRST_GREETING_MS);
+    } else {
+      greeting.apply(party).forEach(session::send);
+    }
   }
 
   private void add(String party, Peer peer, Session session) {

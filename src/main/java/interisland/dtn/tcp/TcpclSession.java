@@ -205,6 +205,7 @@ final class TcpclSession extends Session {
         (flags & SEGMENT_START) != 0 ? new Transfer(number, items(in), new ByteWriter()) : arriving;
     byte[] data = bytes(in, in.readLong(), MAX_BUNDLE_BYTES);
     boolean ended = (flags & SEGMENT_END) != 0;
+    outbox.moved(); // the peer's acknowledgements may be queued behind its own bundles
     arriving = null;
     if (transfer == null || transfer.number != number) {
       refuse(number, REFUSE_NOT_ACCEPTABLE);
@@ -264,6 +265,11 @@ final class TcpclSession extends Session {
   /** A transfer is finished only when the peer says so. */
   @Override
   void written(long transfer) {}
+
+  @Override
+  boolean isTwoWay() {
+    return true;
+  }
 
   @Override
   byte[] keepalive() {

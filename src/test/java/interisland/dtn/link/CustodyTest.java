@@ -8,6 +8,17 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CustodyTest {
+  @Test
+  void aLateReportOfSpendingDoesNotStopACappedLink() {
+    Custody custody = new Custody(new MemoryStore(), 10);
+    Spending earlier = Spending.none("b").plus(1500, 0);
+    Spending later = earlier.plus(1500, 0);
+    for (Spending each : List.of(later, earlier)) {
+      custody.apply(new Progress(List.of(), List.of(), List.of(), List.of(), null, List.of(each)));
+    }
+    assertThat(custody.spending("b")).contains(later);
+  }
+
   /** Another packet would take the index, and repairs would then be sums of the wrong bytes. */
   @Test
   void noCrashKeepsAFlightAndForgetsThatItsIndexWasUsed() {

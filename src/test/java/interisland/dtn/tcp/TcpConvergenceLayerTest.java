@@ -7,11 +7,18 @@ import static interisland.dtn.tcp.TcpRig.bundle;
 import static interisland.dtn.tcp.TcpRig.hex;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpRig.End;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +146,36 @@ class TcpConvergenceLayerTest {
       assertThat(simple.received()).containsExactly(4, 5);
       in.say("ffffffff").isClosed();
     }
+  }
+
+  @Test
+  void anStcpConnectionToASilentNeighbourIsDialledAgain() throws Exception {
+    try (TcpRig simple = new TcpRig(Protocol.STCP)) {
+      End dead = simple.beDialled();
+      simple.await(Carrier.CONNECTED);
+      simple.loop.execute(() -> simple.layer.silent(TcpRig.PEER));
+      dead.isClosed();
+
+      End next = simple.beDialled();
+      simple.send(new byte[] {1});
+      next.hear("0000000101");
+    }
+  }
+
+  @Test
+  void aPeerThatIsBusySendingIsNotAtAStandstill() {
+    var session = new TcpclSession(new Socket(), 4, true);
+    session.outbox.offer(_ -> List.of());
+    eventually(() -> assertThat(session.outbox.standstill()).isGreaterThan(Duration.ofMillis(100)));
+
+    long before = System.nanoTime();
+    byte[] part = HexFormat.of().parseHex(segment(2, 0, "", "01"));
+    assertThatThrownBy(
+            () -> session.read(new DataInputStream(new ByteArrayInputStream(part)), _ -> {}))
+        .isInstanceOf(EOFException.class);
+
+    assertThat(session.outbox.standstill())
+        .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - before));
   }
 
   private End dialled(String init) throws IOException {
