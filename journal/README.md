@@ -129,6 +129,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [long-plans](long-plans.md) | reading a plan of 100,000 contacts |
 | [party-keys](party-keys.md) | keys between parties, with no handshake |
 | [directory](directory.md) | spreading parties, plans and keys |
+| [thin-links](thin-links.md) | a site at 2.4 kbit/s after a cut |
 | [ages-without-clocks](ages-without-clocks.md) | dating another island's word by round trips |
 | [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
 | [federation-scale](federation-scale.md) | what grew with the federation |
@@ -566,9 +567,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restore_before_primary_remove_lowers_serial` | fixed | [notes](bugs/restore_before_primary_remove_lowers_serial.md) |
 | `refill-begun-again` | partly fixed | [notes](bugs/refill-begun-again.md) |
 | `ticket-expired-unread` | the check was wrong | [notes](bugs/ticket-expired-unread.md) |
-| `rolled-back-outlives-restore` | open | [notes](bugs/rolled-back-outlives-restore.md) |
+| `rolled-back-outlives-restore` | fixed | [notes](bugs/rolled-back-outlives-restore.md) |
 | `former-machine-counts-as-member` | fixed | [notes](checking-the-core-and-its-tests.md#two-machines-as-one-member) |
-| `full-disk-refuses-late` | open | [notes](checking-the-core-and-its-tests.md#a-late-refusal) |
+| `full-disk-refuses-late` | fixed | [notes](checking-the-core-and-its-tests.md#a-late-refusal) |
 | `fast-clock-delays-start` | partly fixed | [notes](bugs/fast-clock-delays-start.md) |
 | `early-question-waits-an-hour` | fixed by [deeds](deeds.md) | [notes](bugs/early-question-waits-an-hour.md) |
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
@@ -789,7 +790,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K115. Some ordinary input is not handled: a key file with a comment or as `ddns-confgen` or `keymgr` writes it, an ION plan with a line such as `d contact 0 1 3`, and a link-local `dns` address, which passes `check` but does not work. | fixed | [notes](bugs/k115-ordinary-input.md) |
 | K116. A lone survivor of an island cannot be backed up, and its zones cannot be exported. | a feature or speed, and left |  |
 | K117. A secondary running NSD 4.6 refuses an IXFR that crosses the wrap of serials. A secondary that stays silent gets only ten tries of a NOTIFY. | fixed for NSD; for a silent secondary [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) | [notes](bugs/nsd_stays_behind_after_serial_wraps.md) |
-| Pieces of two batches of the directory are joined, which raises `bad-letter`. | open | [notes](bugs/pieces_of_two_batches_are_joined.md) |
+| Pieces of two batches of the directory are joined, which raises `bad-letter`. | fixed | [notes](bugs/pieces_of_two_batches_are_joined.md) |
 | K118. In a federation of 1,000 simulated islands, 271 of 33,933 updates from islands other than Earth arrived later than 1.2 times the plan's earliest time. The cause was not isolated. | a feature or speed, and left |  |
 | K119. Simulation seeds 208854, 314804, 325179 and 417154 fail, and about one seed in 10,000 fails in all. After the last fix only 90 seeds and those of the unit suite were run. | open; about the checks |  |
 | K120. Seeds 411050 to 411699 and 429900 to 430549 did not finish and were not counted. One of them may hang. | open; about the checks |  |

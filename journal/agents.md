@@ -68,3 +68,14 @@ Deleting expired bundles, as RFC 9171 asks, would let a clock that is 45 days wr
 Instead, a neighbour whose bundles have all seemed expired for 10 s is heard again. A long run of bundles that have really expired is thus read, which is harmless, since streams ignore what they have had.
 
 A contact with an unknown node used to refuse an ION plan. It is now left out, so a mistyped number is only a warning. Each unknown node gets one, and `plan replace` still refuses a plan that leaves a party out of reach.
+
+## A way that loses bundles
+
+With no repair, each loss through an agent cost a round trip, however often it had happened before. What filled ION was repair that time earned. So packets now earn repair once reports have shown loss, and a clean way still gets none.
+
+| `AgentTest`: a second backlog of 3 MB, ten light minutes | before | after | bytes against the payload |
+|---|---|---|---|
+| 1% loss | a round trip more | none | 1.09 |
+| 5% | the same | none | 1.15 |
+
+A margin of three standard deviations failed at 1%, where the estimate rests on some 20 losses. It is now five. The first backlog, and a new leader's, still pay the round trip. This ran only against the stand-in.

@@ -76,6 +76,6 @@ Acknowledgements, reports and flights are still logged for each site. So the wri
 
 ## What is left
 
-- A thin link is found silent only after the time of 60 packets, which is five minutes at 2.4 kbit/s. Until then single edits are written for it, and all must be sent again. In a run with a cut of three minutes, sites at 2.4 and 9.6 kbit/s were current 304 and 85 s after their return. Faster ones took 2 to 5 s.
+- A thin link is found silent only after the time of 60 packets, which is five minutes at 2.4 kbit/s. Until then single edits are written for it, and all must be sent again. In a run with a cut of three minutes, sites at 2.4 and 9.6 kbit/s were current 304 and 85 s after their return. Faster ones took 2 to 5 s. That is [mended](thin-links.md).
 - A join indexes the whole directory again on the state loop. In the simulation at 2,000 sites, that held the loop for 0.3 s, and a change to all sites for up to 0.14 s.
 - Each silent site raises its own alarms, and each is logged.

@@ -81,3 +81,8 @@ All 27 runs met the target of 1.5 times the earliest, before and after.
 
 `LossyLinkTest` wants the alarm `link-lossy` gone 120 s after the loss has fallen to 15%, and failed once the draws had shifted. That limit had held by luck: over 16 seeds the alarm took 100 to 130 s before these changes, and 90 to 140 s after.
 It now clears once 48 more packets have arrived than were lost, not 64, which takes 70 to 110 s.
+
+## A miss beside a backlog
+
+A request was not lone while bulk waited behind it, so it was coded, and got the tail of a whole flow. It overtakes bulk, and is now judged only among its own kind.
+In `CleanHopTest` it took 196 datagrams at 5 light seconds and 217 at 22 minutes. It now takes at most 12 and 24. More than eight in 4 s still share a code and its tail.

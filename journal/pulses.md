@@ -64,3 +64,18 @@ The design above took 1.03 MB a day with IP headers, before any keepalive, and a
 Two feeds now take 0.77 to 0.78 MB a day with headers at any delay, and 0.96 with [keepalives](real-rate.md#nat). A dead idle link is found up to two minutes later.
 
 At first any answer cleared all doubt. But reports keep coming for a light time after a cut, which hid it for a further round trip. An answer now clears only the pulses that it can have seen.
+
+## More than two feeds
+
+Each feed's pulse has its own signature, so an idle link cost 0.39 MB a day for each. One island's pulses for another now share one turn a minute (`PulseTurns`).
+
+| `IdleLinkTest`: a feed each way, names on demand, and | before, MB a day | after |
+|---|---|---|
+| nothing more | 1.23 | 0.91 |
+| one feed passed on | 1.61 | 0.93 |
+| three, on a long link with no keepalives | 2.18 | 0.77 |
+| eight | 2.74 | 0.93 |
+
+The price is age: with eight, a zone read over 20 minutes old, since the hub's own thinning sends them in bursts. So turns begin only as a link stays idle, and never for a bound under eight hours.
+The hop thins, and not the writers, because it alone sees feeds and names together. It does not thin across pairs of islands: a reader cannot know who else uses a relay, and would take its origin for silent.
+The first version thinned any two topics, which aged a one-way link that was already under 1 MB.

@@ -44,6 +44,27 @@ Seed 300 drew a small path to an island whose plan had run out. It could report 
 In seed 404 the packets that were too large passed for a full link, and the rate fell to its floor of 1,200 bit/s, where one trial takes twenty minutes. The rate is now found anew when the size falls.
 In seed 515 the halves of large packets passed, and so vouched for a middling one that went whole and did not. In 568 and 569 a clock that had been ahead made every later loss look old.
 
+Seed 820200 drew a small path to a far relay whose plan had run out. Only a near neighbour is invited to answer outside its plan, so nothing could be learnt, and the new plan never fitted.
+Half of the notices to a silent neighbour now go at a size drawn at random. Sending all at 256 bytes would need eight datagrams in a row to pass, and a fixed cycle could keep in step with the plan's pieces.
+
+## Both at once
+
+Seed 820079 drew a path of 659 bytes, on a modem with 55% of the plan's rate. A full modem then drops a fragment of nearly every bundle. Hardly a packet was reported, so there was nothing to find the rate from, and 3% of what left arrived.
+While bundles are split, a small mark now follows every fourth packet, and the neighbour answers with its count of bytes, fragments included. The search itself is unchanged.
+
+The table gives the time for 1 MB over a link planned at 27 kbit/s, against the least that its rate and its loss of whole packets allow. Each cell has four seeds, at speeds 1 and 20. Runs were stopped after six hours.
+
+| real rate | loss | by reports | by counts |
+|---|---|---|---|
+| 15 kbit/s | 0 | 2.4 to 6.0 | 1.3 to 1.4 |
+| 15 | 14% | 4.7 to over 20 | 1.3 to 1.7 |
+| 15 | 24% | 6.7 to over 14 | 1.5 to 2.1 |
+| 9 | 0 | 1.3 to over 19 | 1.2 to 1.3 |
+| 9 | 24% | 5.7 to over 8 | 1.6 to 3.6 |
+| 27 | 0 | 1.2 to 1.3 | 1.3 to 1.5 |
+
+The last row is the cost. A lost fragment still costs its whole bundle.
+
 ## NAT
 
 Behind a NAT, changes resumed 451 s after a cut, since only the far side could reopen the way and it had nothing to say.

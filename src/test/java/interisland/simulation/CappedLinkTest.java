@@ -6,6 +6,7 @@ import static interisland.simulation.World.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
@@ -75,6 +76,27 @@ class CappedLinkTest {
     }
     run(4 * DAY);
     assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void theChangesOfAHeldNameLeaveTheShareThatIsKeptForMisses() {
+    open();
+    miss(0);
+    run(DAY + HOUR);
+    var updater = machine("shore").gateway().updater();
+    List<Rr> last = List.of();
+    for (int version = 0; version < 100; version++) {
+      List<Rr> next = List.of(RecordText.parse("host0.far.shore. 300 IN A 10.1.0." + version));
+      world.await(updater.apply(List.of(new Transaction(Name.of("far.shore."), last, next))));
+      last = next;
+      run(MINUTE);
+    }
+    assertThat(alarms()).anyMatch(alarm -> alarm.contains("link-capped"));
+    for (int host = 1; host <= 4; host++) {
+      miss(host);
+    }
+    run(DAY + HOUR);
     assertThat(alarms()).isEmpty();
   }
 

@@ -29,6 +29,11 @@ final class Caps {
     }
   }
 
+  /** The sender has lost its record, or its clock has jumped, so its day begins again. */
+  void beginAgain() {
+    lastDay.clear();
+  }
+
   long bytes() {
     return bytes;
   }

@@ -228,13 +228,23 @@ final class Faults {
     mostClockErrorMs = Math.max(mostClockErrorMs, Math.abs(error));
     if (!world.relays().isEmpty() && random.nextInt(4) == 0) {
       Orbiter relay = workload.pick(world.relays());
-      relay.clockErrorMs = error;
-      undo(relay + "'s clock was off by " + error, () -> relay.clockErrorMs = 0);
+      setClock(relay, error);
+      undo(relay + "'s clock was off by " + error, () -> setClock(relay, 0));
     } else {
-      machines.forEach(machine -> machine.clockErrorMs = error);
-      undo(
-          "the clocks of " + machines + " were off by " + error,
-          () -> machines.forEach(machine -> machine.clockErrorMs = 0));
+      setClocks(machines, error);
+      undo("the clocks of " + machines + " were off by " + error, () -> setClocks(machines, 0));
+    }
+  }
+
+  private void setClock(Orbiter relay, long errorMs) {
+    relay.clockErrorMs = errorMs;
+    world.space.beginCapsAgain(relay.name);
+  }
+
+  private void setClocks(List<Machine> machines, long errorMs) {
+    for (Machine machine : machines) {
+      machine.clockErrorMs = errorMs;
+      world.space.beginCapsAgain(machine.site.name());
     }
   }
 

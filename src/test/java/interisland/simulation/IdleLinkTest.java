@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -62,6 +63,49 @@ class IdleLinkTest {
     assertThat(lookUp().status()).isEqualTo(Answer.Status.OK);
     assertThat(lookUp().zones().getFirst().ageMs()).isLessThan(lightMs + 70 * SECOND);
     assertThat(alarms()).isEmpty();
+  }
+
+  /** Earth passes on the feeds of its moons, and Mars holds a name of Earth's on demand. */
+  @ParameterizedTest
+  @CsvSource({"0, 10, 4", "1, 10, 6", "3, 240000, 10", "8, 10, 33"})
+  void moreHeartbeatsTakeTurns(int moons, long lightMs, int oldestMinutes) {
+    Blueprint blueprint = islands(List.of(ZonePattern.of("mars."), ZonePattern.of("*.moons.")));
+    for (int moon = 0; moon < moons; moon++) {
+      addIsland(blueprint, "moon" + moon, "m" + moon + ".moons.", List.of());
+      blueprint.link("earth", "moon" + moon, Hours.ALWAYS, RATE, 5 * SECOND, Noise.NONE);
+    }
+    world =
+        new World(
+                blueprint
+                    .link("earth", "mars", Hours.ALWAYS, RATE, lightMs, Noise.NONE)
+                    .capped(Integer.MAX_VALUE),
+                1)
+            .start();
+    addWww();
+    var desk = machine("mars").gateway().desk();
+    world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), WWW, Type.A, false));
+    run(2 * HOUR);
+
+    long before = cappedBytes();
+    for (int minute = 0; minute < 120; minute++) {
+      run(MINUTE);
+      var zones = machine("mars").gateway().fence().latest().zones();
+      assertThat(zones.all())
+          .filteredOn(zone -> !zone.info().origin().equals("mars") && zone.size() > 0)
+          .hasSize(moons + 1)
+          .allSatisfy(
+              zone ->
+                  assertThat(zones.ageMs(zone, world.now()))
+                      .isLessThan(lightMs + oldestMinutes * MINUTE));
+      assertThat(alarms()).isEmpty();
+    }
+    assertThat(12 * (cappedBytes() - before)).isLessThan(1_000_000);
+  }
+
+  /** A cap, however large, has all that crosses counted with its headers. */
+  private long cappedBytes() {
+    return world.space.direction("earth", "mars").caps.bytes()
+        + world.space.direction("mars", "earth").caps.bytes();
   }
 
   @Test
@@ -135,12 +179,17 @@ class IdleLinkTest {
   private static Blueprint islands(List<ZonePattern> follow) {
     Blueprint blueprint = new Blueprint().speed(SPEED);
     for (String name : List.of("earth", "mars")) {
-      String text = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
-      var zone = new OwnZone(ZoneFiles.parse(text.replace("@", name + "."), name), DAY);
-      List<Name> suffixes = List.of(Name.of(name + "."));
-      blueprint.island(new Blueprint.Island(name, 1, suffixes, List.of(zone), follow, true));
+      addIsland(blueprint, name, name + ".", follow);
     }
     return blueprint;
+  }
+
+  private static void addIsland(
+      Blueprint blueprint, String name, String apex, List<ZonePattern> follow) {
+    String text = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
+    var zone = new OwnZone(ZoneFiles.parse(text.replace("@", apex), name), DAY);
+    blueprint.island(
+        new Blueprint.Island(name, 1, List.of(Name.of(apex)), List.of(zone), follow, true));
   }
 
   private void open(long lightMs) {

@@ -46,7 +46,11 @@ final class Layout {
   /** Whether several subscribers lie behind the same relays, so that they share messages. */
   final boolean fanned;
 
-  Layout(RandomGenerator random, boolean fanned) {
+  /** Whether most links have a daily cap that the load will reach. */
+  private final boolean tightCaps;
+
+  Layout(RandomGenerator random, boolean fanned, boolean tightCaps) {
+    this.tightCaps = tightCaps;
     this.random = random;
     this.fanned = fanned;
     workload = new Workload(model, random);
@@ -235,9 +239,15 @@ final class Layout {
         bitsPerSecond,
         random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900),
         noise.through(modem(new SplittableRandom(every + 1), bitsPerSecond)));
-    // One in five has a cap, of all that it could carry, so that no promise of time is affected.
-    blueprint.capped(
-        new SplittableRandom(every + 2).nextInt(5) == 0 ? bitsPerSecond / 8 * 86_400 : 0);
+    blueprint.capped(cap(new SplittableRandom(every + 2), bitsPerSecond));
+  }
+
+  /** Unless caps are tight, one link in five has one, of all that it could carry. */
+  private long cap(RandomGenerator own, long bitsPerSecond) {
+    if (tightCaps) {
+      return own.nextInt(4) == 0 ? 0 : own.nextLong(50_000, 150_000);
+    }
+    return own.nextInt(5) == 0 ? bitsPerSecond / 8 * 86_400 : 0;
   }
 
   /** One link in four carries less than planned, and one in six drops large datagrams. */

@@ -11,6 +11,7 @@ import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.link.NeighbourStatus;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.origin.update.Transaction;
@@ -62,6 +63,38 @@ class LostStateTest {
     world.skip(2 * World.HOUR);
 
     wipeRelay();
+
+    assertUpdateArrives();
+  }
+
+  /** It is too far away to be invited, so it answers nothing until it has the plan. */
+  @ParameterizedTest
+  @ValueSource(ints = {1280, 576, 296})
+  void soDoesAFarOneOnAPathThatDropsLargeDatagrams(int mtu) {
+    Noise narrow = Noise.NONE.through(new Modem(64_000, mtu));
+    Blueprint blueprint =
+        WorldTest.islands(1, true)
+            .relay("orbiter")
+            .link("earth", "orbiter", firstHour(), 64_000, 4000, narrow)
+            .link("orbiter", "tharsis", firstHour(), 64_000, 4000, narrow);
+    world = new World(blueprint, 1).start();
+    world.run(5000);
+    world.skip(2 * World.HOUR);
+    Blueprint next =
+        new Blueprint()
+            .link("earth", "orbiter", Hours.ALWAYS, 64_000, 4000, narrow)
+            .link("orbiter", "tharsis", Hours.ALWAYS, 64_000, 4000, narrow);
+    var random = new SplittableRandom(1);
+    for (long at = World.DAY; at < 200 * World.DAY; at += World.DAY) {
+      Hours later = new Hours(at, at + random.nextLong(World.HOUR), 0, Contact.FOR_EVER);
+      next.oneWay("earth", "tharsis", later, random.nextInt(8000, 900_000), 50, narrow);
+    }
+    world.space.open(next.contacts);
+
+    order(
+        "earth",
+        new DirectoryCommand.SetPlan(
+            next.contacts.stream().map(NoisyContact::contact).toList(), false));
 
     assertUpdateArrives();
   }

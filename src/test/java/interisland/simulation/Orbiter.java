@@ -79,6 +79,7 @@ public final class Orbiter {
     federation = file;
     kill();
     store = new MemoryStore();
+    world.space.beginCapsAgain(name);
   }
 
   /** The process, which must be running. */

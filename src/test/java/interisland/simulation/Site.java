@@ -105,6 +105,7 @@ public final class Site {
       machine.kill();
       machine.disk = new MemoryDisk();
     }
+    world.space.beginCapsAgain(name());
     world.skip(1);
     voters = onto.stream().map(machine -> machine.member).toList();
     votersAt = 0;

@@ -208,4 +208,13 @@ public final class Space {
           }
         });
   }
+
+  /** See {@link Caps#beginAgain}. */
+  void beginCapsAgain(String party) {
+    for (Direction direction : directions()) {
+      if (direction.from.equals(party)) {
+        direction.caps.beginAgain();
+      }
+    }
+  }
 }

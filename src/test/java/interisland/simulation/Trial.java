@@ -35,7 +35,7 @@ final class Trial {
 
   /**
    * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
-   * Absence}, two to a {@link Shuffle}, and two to {@link Turns}.
+   * Absence}, two to a {@link Shuffle}, two to {@link Turns}, and two to {@link Rationing}.
    */
   private static final int EXTREMES_EVERY = 25;
 
@@ -61,7 +61,7 @@ final class Trial {
   private boolean loaded;
 
   Trial(long seed, Consumer<String> log) {
-    layout = new Layout(new SplittableRandom(~seed), seed % 4 == 3);
+    layout = new Layout(new SplittableRandom(~seed), seed % 4 == 3, hasTightCaps(seed));
     world = new World(layout.blueprint, seed);
     random = world.random;
     referee = new Referee(world, log);
@@ -134,6 +134,10 @@ final class Trial {
             + stories.stream().map(story -> story.getClass().getSimpleName()).toList());
   }
 
+  private static boolean hasTightCaps(long seed) {
+    return List.of(17, 18).contains(Math.floorMod(seed, EXTREMES_EVERY));
+  }
+
   Hosts hosts(Site site) {
     return requireNonNull(hosts.get(site));
   }
@@ -159,6 +163,9 @@ final class Trial {
         case 13, 14 -> new Shuffle(this, sideZones).play();
         case 15, 16 -> new Turns(this).play();
         default -> {}
+      }
+      if (hasTightCaps(seed)) {
+        new Rationing(this).play();
       }
       new Convergence(this).await(() -> {});
       agreements.forEach(Agreement::compareStores);

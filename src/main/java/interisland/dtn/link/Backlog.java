@@ -56,6 +56,8 @@ final class Backlog {
   /** Whether a hop keeps its packets back, as a short one does while its neighbour is silent. */
   enum Hold {
     NONE,
+    /** A report is late. Packets still leave, but no change is written that might go in vain. */
+    LATE,
     PROBED,
     /** The neighbour is invited to answer even outside its plan. */
     INVITED
@@ -430,6 +432,12 @@ final class Backlog {
     long now = clock.now();
     return way(new CustodyQueue(priority, destination, topology.self()), now)
         .filter(way -> ownRoom(destination, priority, way, now) > 0)
+        .map(Way::custodian);
+  }
+
+  /** The next custodian of our replies for a destination. */
+  synchronized Optional<String> custodian(String destination) {
+    return way(new CustodyQueue(Packet.REPLY_PRIORITY, destination, topology.self()), clock.now())
         .map(Way::custodian);
   }
 

@@ -11,6 +11,7 @@ import interisland.dtn.bundle.Reassembler;
 import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,7 @@ final class BundleFraming {
   /** An entry lasts while {@link Copies} holds its frame, so that each copy is the same bundle. */
   private final Map<Frame, Creation> repeated = new WeakHashMap<>();
 
+  private final Map<String, Long> arrived = new HashMap<>();
   private int sequence;
   private long deleted;
   private long deletedAt;
@@ -120,7 +122,12 @@ final class BundleFraming {
   Optional<Opened> open(Topology topology, byte[] datagram, long now) {
     Optional<Bundle> whole;
     try {
-      whole = fragments.accept(Bundle.decode(datagram));
+      Bundle part = Bundle.decode(datagram);
+      topology
+          .name(part.source().node())
+          .ifPresent(
+              party -> arrived.merge(party, (long) datagram.length + IP_AND_UDP_BYTES, Long::sum));
+      whole = fragments.accept(part);
     } catch (MalformedException e) {
       if (Bundle.begins(datagram)) {
         deleted(String.valueOf(e.getMessage()), now);
@@ -176,6 +183,11 @@ final class BundleFraming {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();
     }
+  }
+
+  /** All that has come under a party's name, with IP and UDP headers. Nothing proves the name. */
+  long wireBytesFrom(String party) {
+    return arrived.getOrDefault(party, 0L);
   }
 
   private void deleted(String cause, long now) {

@@ -15,12 +15,6 @@ final class Copies {
   /** The least time between two copies on a long hop. */
   static final long FIRST_AGE_MS = 1000;
 
-  /** With more in the queue, or more in a short while, a code is cheaper than copies. */
-  private static final int MAX_QUEUED = 4;
-
-  private static final int MAX_RECENT = 8;
-  private static final long RECENT_MS = 4000;
-
   /** A packet for which no host waits takes one part in so many of a link, after its first copy. */
   private static final int SHARE = 200;
 
@@ -39,10 +33,12 @@ final class Copies {
     final boolean reportable;
     int left;
     long dueAt;
+    long lastAt;
 
     Sent(Frame.Lone frame, long at, long leastGapMs, boolean reportable) {
       this.frame = frame;
       this.at = at;
+      this.lastAt = at;
       this.leastGapMs = leastGapMs;
       this.reportable = reportable;
     }
@@ -50,9 +46,6 @@ final class Copies {
 
   private final LongPredicate unconfirmed;
   private final List<Sent> sent = new ArrayList<>();
-  private final long[] recent = new long[MAX_RECENT];
-  private long packets;
-  private boolean flowing;
   private long inContact;
   private long passedAt = Long.MAX_VALUE;
 
@@ -64,18 +57,6 @@ final class Copies {
   void passTime(Window window, long now) {
     inContact += Math.max(0, now - Math.max(passedAt, window.startMs()));
     passedAt = now;
-  }
-
-  /**
-   * Counts a packet that leaves now with so many behind it, and says whether it is alone. Once one
-   * is not, none is until the queue has emptied.
-   */
-  boolean leavesAlone(long behind, long now) {
-    int slot = (int) (packets++ % MAX_RECENT);
-    boolean alone = !flowing && behind < MAX_QUEUED && Math.abs(now - recent[slot]) >= RECENT_MS;
-    recent[slot] = now;
-    flowing = !alone && behind > 0;
-    return alone;
   }
 
   /**
@@ -102,11 +83,21 @@ final class Copies {
     for (Sent entry : sent) {
       if (entry.dueAt <= inContact) {
         entry.left--;
+        entry.lastAt = inContact;
         entry.dueAt = inContact + Math.max(entry.leastGapMs, (inContact - entry.at) / 2);
         return entry.frame;
       }
     }
     return null;
+  }
+
+  /** The neighbour is heard, so what has gone unreported for so long is lost, and due again. */
+  void hurry(long unreportedMs) {
+    for (Sent entry : sent) {
+      if (inContact - entry.lastAt > unreportedMs) {
+        entry.dueAt = Math.min(entry.dueAt, inContact);
+      }
+    }
   }
 
   /** Mission time until the next is due. */

@@ -107,6 +107,15 @@ sealed interface Frame {
   /** A {@link SizeProbe} of so many bytes has come. */
   record SizeAnswer(int bytes) implements Frame {}
 
+  /**
+   * Asks for a {@link Count}. The sender had sent so many bytes at this time of its own. See {@link
+   * FragmentMeter}.
+   */
+  record Mark(int flow, int trial, long bytes, long at) implements Frame {}
+
+  /** When the mark came, by the receiver's clock, so many bytes had, with IP and UDP headers. */
+  record Count(Mark mark, long bytes, long at) implements Frame {}
+
   /** Failed links that concern the receiver. Those that do not fit in a frame are left out. */
   record News(List<Outage> outages) implements Frame {}
 
@@ -122,6 +131,7 @@ sealed interface Frame {
       case Source source -> Packet.read(source.packet()).priority() < Packet.BULK_PRIORITY;
       case Once once -> once.source().isUrgent();
       case Batch batch -> batch.frames().getFirst().isUrgent();
+      case Repair _ -> false; // an agent is given only the repair of bulk
       case SizeProbe _ -> false; // a mark would change its size
       default -> true;
     };
@@ -164,6 +174,9 @@ sealed interface Frame {
       case News news -> write(news.outages(), out.u8(HEAD | 5));
       case SizeProbe probe -> out.u8(HEAD | 11).u16(probe.bytes());
       case SizeAnswer answer -> out.u8(HEAD | 12).u16(answer.bytes());
+      case Mark mark -> write(mark, out.u8(HEAD | 14).u8(0));
+      case Count count ->
+          write(count.mark(), out.u8(HEAD | 14).u8(1)).varint(count.bytes()).varint(count.at());
       case Query _ -> out.u8(HEAD | 6);
       case Batch batch -> {
         out.u8(HEAD | 13);
@@ -178,6 +191,10 @@ sealed interface Frame {
         .varint(source.sequence())
         .varint(source.sequence() - source.floor())
         .raw(source.packet());
+  }
+
+  private static ByteWriter write(Mark mark, ByteWriter out) {
+    return out.u32(mark.flow()).u32(mark.trial()).varint(mark.bytes()).varint(mark.at());
   }
 
   private static void write(List<Outage> outages, ByteWriter out) {
@@ -229,6 +246,8 @@ sealed interface Frame {
       case 11 -> new SizeProbe(in.u16());
       case 12 -> new SizeAnswer(in.u16());
       case 13 -> batch(in);
+      case 14 ->
+          in.u8() == 0 ? mark(in) : new Count(mark(in), Ranges.number(in), Ranges.number(in));
       default -> null;
     };
   }
@@ -243,6 +262,10 @@ sealed interface Frame {
       Optional.ofNullable(read(bytes)).ifPresent(frames::add);
     } while (in.remaining() > 0);
     return new Batch(frames);
+  }
+
+  private static Mark mark(ByteReader in) {
+    return new Mark(in.u32(), in.u32(), Ranges.number(in), Ranges.number(in));
   }
 
   private static Once once(ByteReader in) {

@@ -3,6 +3,7 @@ package interisland.dtn.link;
 import static java.util.Objects.requireNonNull;
 
 import interisland.federation.plan.Window;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,9 +92,16 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Carries the packets that leave alone, which only their {@link #copies} repair. */
   private final OutboundSession lone;
 
-  private final PulseSender pulses;
+  final PulseSender pulses;
   private final Copies copies;
+  private final Company company = new Company();
+  private final Company awaitedCompany = new Company();
   private final QueuedHop queue = new QueuedHop();
+  private final AgentLoss agentLoss = new AgentLoss();
+
+  /** Requests and replies that are to go a second time, through agents that lose bundles. */
+  private final Queue<Frame> twins = new ArrayDeque<>();
+
   private final Map<Integer, OutboundSession> sessions = new LinkedHashMap<>();
   private final Map<CustodyQueue, Repeats> repeats = new HashMap<>();
   private @Nullable OutboundSession inherited;
@@ -182,9 +191,9 @@ final class HopSender implements OutboundSession.Outcomes {
       silentSince = silent ? silentSince : now;
       setSilent(true);
     }
-    if (silent) {
-      backlog.setHold(neighbour, hold(timing, now));
-    }
+    boolean late = now - Math.max(Math.min(now, expectantSince), answeredAt) > lateMs(timing);
+    backlog.setHold(
+        neighbour, silent ? hold(timing, now) : late ? Backlog.Hold.LATE : Backlog.Hold.NONE);
     // One whose plan has run out cannot report until the next has reached it.
     if ((!silent || answeredOnly) && size.shrinksOnAnswer(now)) {
       rate.forget(); // it took the packets that were too large for signs of a full link
@@ -277,7 +286,11 @@ final class HopSender implements OutboundSession.Outcomes {
       return sizeProbe;
     }
     if (timing.isQueued()) {
-      return queue.admits(isUrgent(), timing, now) ? source(window, timing, now) : null;
+      return forQueue(window, timing, now);
+    }
+    Frame mark = rate.takeMark(now);
+    if (mark != null) {
+      return mark;
     }
     Frame copy = copies.next();
     if (copy != null) {
@@ -308,7 +321,7 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean inheritedFirst = inheritedRepairs > 0 && !isAwaited();
     Frame source = ending || inheritedFirst ? null : source(window, timing, now);
     if (source instanceof Frame.Source flowing && window.to().equals(neighbour)) {
-      rate.packetSent(flowing, window, timing, now);
+      rate.packetSent(flowing, size.isLowered(), window, timing, now);
     }
     if (source != null) {
       return source;
@@ -325,6 +338,17 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean patient =
         quiet && !redundancy.isSpareEarned(current.encoder.ageMs(now) / reportMs(timing));
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
+  }
+
+  private @Nullable Frame forQueue(Window window, Timing timing, long now) {
+    if (!twins.isEmpty()) {
+      return twins.remove();
+    } else if (!queue.admits(isUrgent(), timing, now)) {
+      return null;
+    }
+    boolean repair =
+        !isUrgent() && agentLoss.takeRepair(queued() == 0) && current.encoder.size(now) > 0;
+    return repair ? current.encoder.repair() : source(window, timing, now);
   }
 
   /** A long hop sends the reminder at its full rate anyway. */
@@ -426,6 +450,9 @@ final class HopSender implements OutboundSession.Outcomes {
       if (timing.isShort() && !timing.isQueued() && !isLone(session)) {
         session.giveUpGaps(report);
       }
+    }
+    if (timing.isShort()) {
+      copies.hurry(lateMs(timing));
     }
     answered(timing, now);
     answeredOnly = false;
@@ -561,7 +588,7 @@ final class HopSender implements OutboundSession.Outcomes {
         taken++;
         backlog.sent(lane, packet.length, now);
         Packet read = Packet.read(packet);
-        if (read.pulse() && !pulses.takeTurn(read, window, now)) {
+        if (!pulses.takeTurn(read, window, now)) {
           released(lane, index.getAsLong(), index.getAsLong() + 1);
           continue;
         }
@@ -570,9 +597,10 @@ final class HopSender implements OutboundSession.Outcomes {
           return pulses.send(packet, now);
         }
         if (timing.isQueued()) {
-          return unrepaired(lane, index.getAsLong(), packet, now);
+          boolean lossy = !silent && timing.agents(now).hasAgents() && agentLoss.isLossy();
+          return intoQueue(lane, index.getAsLong(), packet, lossy, now);
         }
-        if (copies.leavesAlone(queued(), now)) {
+        if (leavesAlone(read, now)) {
           lastWasUncoded = false;
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
           copies.add(frame, window, firstCopyMs(timing), timing.answer(now).isPresent());
@@ -595,11 +623,34 @@ final class HopSender implements OutboundSession.Outcomes {
     return null;
   }
 
+  /** A request or reply overtakes bulk, so only the others of its kind keep it company. */
+  private boolean leavesAlone(Packet packet, long now) {
+    boolean alone = company.isAlone(queued(), now);
+    if (packet.awaited() && !packet.isNotice()) {
+      long urgent =
+          lanes.stream()
+              .filter(lane -> lane.priority() < Packet.BULK_PRIORITY)
+              .mapToLong(backlog::count)
+              .sum();
+      alone |= awaitedCompany.isAlone(urgent, now);
+    }
+    return alone;
+  }
+
   /** Urgent packets pass bulk in a queue, so they are timed in a session of their own. */
-  private Frame unrepaired(CustodyQueue lane, long index, byte[] packet, long now) {
+  private Frame intoQueue(CustodyQueue lane, long index, byte[] packet, boolean lossy, long now) {
     queue.packetSent();
-    return (lane.priority() < Packet.BULK_PRIORITY ? lone : uncoded)
-        .sendUncoded(lane, index, packet, now);
+    if (lane.priority() < Packet.BULK_PRIORITY) {
+      Frame urgent = lone.sendUncoded(lane, index, packet, now);
+      if (lossy && Packet.read(packet).awaited()) {
+        twins.add(urgent);
+      }
+      return urgent;
+    } else if (lossy) {
+      agentLoss.packetSent();
+      return current.send(lane, index, packet, now);
+    }
+    return uncoded.sendUncoded(lane, index, packet, now);
   }
 
   /** How many packets leave before a lane is empty, as lanes of equal priority take turns. */
@@ -637,6 +688,11 @@ final class HopSender implements OutboundSession.Outcomes {
   private static long firstCopyMs(Timing timing) {
     long age = Math.max(Copies.FIRST_AGE_MS, timing.clock().during(REPORT_REAL_MS));
     return Math.min(age, reportMs(timing));
+  }
+
+  /** After this long, a short hop's report is late. */
+  private static long lateMs(Timing timing) {
+    return timing.roundTrip() + timing.clock().during(PATIENCE_REAL_MS) + timing.fewPacketsMs();
   }
 
   private static long reportMs(Timing timing) {
@@ -711,5 +767,6 @@ final class HopSender implements OutboundSession.Outcomes {
   public void observed(long arrived, long missed) {
     redundancy.observe(arrived, missed);
     shown.observe(arrived, missed);
+    agentLoss.observe(arrived, missed);
   }
 }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -110,6 +111,7 @@ public final class Link {
   private final Map<String, Batcher> batchers = new HashMap<>();
   private final Map<String, Budget> budgets = new HashMap<>();
   private final Set<Budget> spent = new LinkedHashSet<>();
+  private final Set<String> rationed = ConcurrentHashMap.newKeySet();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
@@ -215,7 +217,7 @@ public final class Link {
 
   /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
   public long room(String destination, int priority) {
-    return backlog.room(destination, priority);
+    return isHeldByCap(destination, priority) ? 0 : backlog.room(destination, priority);
   }
 
   /**
@@ -223,12 +225,25 @@ public final class Link {
    * call.
    */
   public Optional<String> openWay(String destination, int priority) {
-    return backlog.openWay(destination, priority);
+    return isHeldByCap(destination, priority)
+        ? Optional.empty()
+        : backlog.openWay(destination, priority);
+  }
+
+  /** Changes that are written later share one message. */
+  private boolean isHeldByCap(String destination, int priority) {
+    return priority >= Packet.BULK_PRIORITY && isRationed(destination);
   }
 
   /** How many of a lane's packets wait to leave. Any thread may call. */
   public long queued(CustodyQueue lane) {
     return backlog.count(lane);
+  }
+
+  /** Whether the cap of the way there has only its urgent share left. Any thread may call. */
+  public boolean isRationed(String destination) {
+    return !rationed.isEmpty()
+        && backlog.custodian(destination).filter(rationed::contains).isPresent();
   }
 
   /** See {@link Notices#isOutOfReach}. Any thread may call. */
@@ -270,7 +285,9 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (opened.frame() instanceof Frame.Invitation) {
+    if (opened.frame() instanceof Frame.Mark mark) {
+      neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
+    } else if (opened.frame() instanceof Frame.Invitation) {
       answerOutsidePlan(neighbour, now);
     }
     if (!isData(opened.frame())) {
@@ -479,7 +496,7 @@ public final class Link {
     if (wait > 0) {
       return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
     }
-    Budget.Leave leave = window.isCapped() ? budget(window).leave(window, now) : Budget.Leave.ALL;
+    Budget.Leave leave = leave(neighbour, now);
     neighbour.sender.allow(leave);
     if (leave == Budget.Leave.NOTHING) {
       return CAPPED_POLL_MS;
@@ -541,6 +558,18 @@ public final class Link {
         : List.of();
   }
 
+  /** What the cap of the open or next contact allows now. */
+  private Budget.Leave leave(Neighbour neighbour, long now) {
+    Window window = neighbour.timing.window(now).orElse(null);
+    Budget.Leave leave =
+        leading && window != null && window.isCapped()
+            ? budget(window).leave(window, now)
+            : Budget.Leave.ALL;
+    var _ =
+        leave == Budget.Leave.ALL ? rationed.remove(neighbour.name) : rationed.add(neighbour.name);
+    return leave;
+  }
+
   private Budget budget(Window window) {
     Budget budget = budgets.computeIfAbsent(window.to(), party -> new Budget(party, custody));
     spent.add(budget);
@@ -563,12 +592,9 @@ public final class Link {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
       byte[] bundle = bundle(neighbour, voice, frame, now);
-      SizeFinder size = neighbour.sender.size;
-      boolean whole =
-          frame instanceof Frame.SizeProbe
-              || neighbour.timing.carrier() != Carrier.DATAGRAMS
-              || !size.splits(bundle.length);
-      datagrams.addAll(whole ? List.of(bundle) : BundleFraming.split(bundle, size.datagramBytes()));
+      int bytes = neighbour.datagramBytes(frame, bundle.length, node.random());
+      datagrams.addAll(
+          bytes >= bundle.length ? List.of(bundle) : BundleFraming.split(bundle, bytes));
     }
     for (byte[] datagram : datagrams) {
       neighbour.sent(frame, datagram.length, now);
@@ -602,7 +628,7 @@ public final class Link {
       neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
       neighbour.sender.closeFlight();
       watchLoss(neighbour);
-      watchCap(neighbour);
+      watchCap(neighbour, now);
       keepAlive(neighbour, now);
       if (neighbour.receiver.giveUpRide(now)) {
         activate(neighbour, 0);
@@ -631,9 +657,11 @@ public final class Link {
     }
   }
 
-  private void watchCap(Neighbour neighbour) {
+  private void watchCap(Neighbour neighbour, long now) {
     String waiting = neighbour.sender.heldByCap();
-    if (waiting.isEmpty() || !topology.knows(neighbour.name)) {
+    if (!rationed.contains(neighbour.name)
+        || leave(neighbour, now) == Budget.Leave.ALL
+        || !topology.knows(neighbour.name)) {
       node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
     } else {
       node.alarms()
@@ -641,7 +669,7 @@ public final class Link {
               AlarmKind.LINK_CAPPED,
               neighbour.name,
               "max_bytes_per_day holds back "
-                  + waiting
+                  + (waiting.isEmpty() ? "changes" : waiting)
                   + ". They leave as earlier traffic becomes a day old");
     }
   }

@@ -2,7 +2,9 @@ package interisland.dtn.link;
 
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,12 @@ final class Neighbour {
   HopSender sender;
   Timing timing;
   private final Outages outages;
+  private final List<Frame> answers = new ArrayList<>();
   private long sentBytes;
   private long spareBytes;
   private long receivedBytes;
   private long heardAt;
   private byte[] lastTag = {};
-  private int sizeToAnswer;
 
   Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
     this.outages = outages;
@@ -47,6 +49,7 @@ final class Neighbour {
       case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
       case Frame.Once(Frame.Source source, Frame.Report rider) -> {
         receiver.session(source.session()).once(source, now);
+        sender.pulses.received(now);
         if (rider != null) {
           sender.report(rider, timing, now);
         }
@@ -62,20 +65,36 @@ final class Neighbour {
       case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
       case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
-      case Frame.SizeProbe(int probed) -> sizeToAnswer = probed;
+      case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
+      case Frame.Mark _ -> {} // only the link knows of fragments, and answers
+      case Frame.Count its -> sender.rate.count(its, timing);
       case Frame.News news -> outages.heard(name, news.outages());
       case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
     }
   }
 
+  /** Queues an answer, in place of the last of its kind. */
+  void owe(Frame answer) {
+    answers.removeIf(answer.getClass()::isInstance);
+    answers.add(answer);
+  }
+
+  /** How large the datagrams of this frame's bundle may be. */
+  int datagramBytes(Frame frame, int bundleBytes, RandomGenerator random) {
+    if (frame instanceof Frame.SizeProbe
+        || timing.carrier() != ConvergenceLayer.Carrier.DATAGRAMS) {
+      return bundleBytes;
+    }
+    int found = sender.size.splits(bundleBytes) ? sender.size.datagramBytes() : bundleBytes;
+    return sender.isSilent() && mayRevive(frame) ? SizeFinder.guess(found, random) : found;
+  }
+
   /** What should leave next in this open window, if anything. */
   @Nullable Frame next(Window window, long now, double spareShare) {
-    if (sizeToAnswer > 0) {
-      Frame answer = new Frame.SizeAnswer(sizeToAnswer);
-      sizeToAnswer = 0;
-      return answer;
+    if (!answers.isEmpty()) {
+      return answers.removeFirst();
     }
     Frame first = keepalive.takeHail() ? new Frame.Probe(false) : outages.next(name);
     first = first != null ? first : receiver.next(window, timing, now);
@@ -143,7 +162,7 @@ final class Neighbour {
   }
 
   boolean hasWork() {
-    return receiver.hasWork() || sender.hasWork() || sizeToAnswer > 0 || keepalive.owesHail();
+    return receiver.hasWork() || sender.hasWork() || !answers.isEmpty() || keepalive.owesHail();
   }
 
   NeighbourStatus status() {

@@ -24,20 +24,36 @@ final class PulseSender {
 
   private record Kind(long source, long destination, int priority, long topic) {}
 
+  private record Ends(long source, long destination) {}
+
   private final int session;
+  private final Map<Ends, PulseTurns> idleTurns = new HashMap<>();
   private final Map<Kind, Long> turns = new HashMap<>();
   private long next;
+  private long theirsAt;
+  private long busyAt = Long.MAX_VALUE;
   private final Deque<Long> unanswered = new ArrayDeque<>();
 
   PulseSender(int session) {
     this.session = session;
   }
 
-  /** Whether this pulse may leave. Under a scarce cap, each kind of pulse gets an equal share. */
-  boolean takeTurn(Packet pulse, Window window, long now) {
-    if (!window.isScarce()) {
-      return true;
+  /** Whether a packet may leave. Only a pulse that is out of turn may not. */
+  boolean takeTurn(Packet packet, Window window, long now) {
+    if (!packet.pulse() || busyAt > now) {
+      busyAt = now;
     }
+    return !packet.pulse()
+        || (window.isScarce()
+            ? takeScarceTurn(packet, window, now)
+            : idleTurns
+                .computeIfAbsent(
+                    new Ends(packet.source(), packet.destination()), _ -> new PulseTurns())
+                .take(packet.topic(), now - busyAt, Math.abs(now - theirsAt) > 3 * RIDE_MS, now));
+  }
+
+  /** Under a scarce cap, each kind of pulse gets an equal share. */
+  private boolean takeScarceTurn(Packet pulse, Window window, long now) {
     Kind kind = new Kind(pulse.source(), pulse.destination(), pulse.priority(), pulse.topic());
     Long last = turns.get(kind);
     boolean due = last == null || Math.abs(now - last) >= window.heartbeatPauseMs() * turns.size();
@@ -56,6 +72,11 @@ final class PulseSender {
     long sequence = next++;
     return new Frame.Once(
         new Frame.Source(session, sequence, Math.max(0, sequence - REMEMBERED), packet), null);
+  }
+
+  /** A pulse has come from the neighbour. */
+  void received(long now) {
+    theirsAt = now;
   }
 
   /** The neighbour has shown that it heard us at about this time of ours. */

@@ -4,6 +4,7 @@ import interisland.federation.plan.Window;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.DoubleSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rate that a link really carries, up to the plan's. If much less comes than leaves, it
@@ -39,6 +40,7 @@ final class RateFinder {
   private static final double LEAST_WARY_BITS_PER_SECOND = 16_000;
 
   private final RateMeter meter = new RateMeter();
+  private final FragmentMeter fragments = new FragmentMeter();
   private final Deque<RateMeter.Sample> samples = new ArrayDeque<>();
   private long planned;
   private double rate;
@@ -92,9 +94,10 @@ final class RateFinder {
 
   void datagramSent(int wireBytes) {
     meter.datagramSent(wireBytes);
+    fragments.datagramSent(wireBytes);
   }
 
-  void packetSent(Frame.Source source, Window window, Timing timing, long now) {
+  void packetSent(Frame.Source source, boolean fragmented, Window window, Timing timing, long now) {
     boolean prompt = timing.isReportedPromptly(window, now);
     if (prompt && now - sentAt > FORGET_MS) {
       endTrial((double) planned);
@@ -106,7 +109,12 @@ final class RateFinder {
     sentAt = now;
     long pauseMs =
         timing.clock().during(PAUSE_REAL_MS) + window.sendingMs(4 * BundleFraming.MAX_PACKET_BYTES);
-    meter.packetSent(source, trialSent ? trial + 1 : trial, now, pauseMs);
+    int itsTrial = trialSent ? trial + 1 : trial;
+    if (fragmented) {
+      fragments.packetSent(itsTrial, now, pauseMs);
+    } else {
+      meter.packetSent(source, itsTrial, now, pauseMs);
+    }
     trialBegan = trialPackets++ == 0 ? now : trialBegan;
     // Only a short hop keeps to a lower rate until the verdict. On a long one, that takes too long.
     trialSent |=
@@ -135,7 +143,18 @@ final class RateFinder {
   }
 
   void report(Frame.Report report, Timing timing) {
-    RateMeter.Sample sample = meter.read(report, timing.clock().during(SAMPLE_REAL_MS));
+    take(meter.read(report, timing.clock().during(SAMPLE_REAL_MS)));
+  }
+
+  Frame.@Nullable Mark takeMark(long now) {
+    return fragments.takeMark(now);
+  }
+
+  void count(Frame.Count count, Timing timing) {
+    take(fragments.read(count, timing.clock().during(SAMPLE_REAL_MS)));
+  }
+
+  private void take(RateMeter.@Nullable Sample sample) {
     if (sample == null || sample.trial() < trial) {
       return;
     }

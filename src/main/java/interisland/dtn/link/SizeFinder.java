@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,21 @@ final class SizeFinder {
 
   int datagramBytes() {
     return SIZES[step];
+  }
+
+  /** Whether full bundles leave as fragments. */
+  boolean isLowered() {
+    return step > 0;
+  }
+
+  /**
+   * A size to try on a neighbour that can say nothing until it has the bundle, such as one whose
+   * plan has run out. Half of the tries keep the size found, as each fragment may be lost.
+   */
+  static int guess(int found, RandomGenerator random) {
+    return found <= SIZES[SIZES.length - 1] || random.nextBoolean()
+        ? found
+        : Math.min(found, SIZES[random.nextInt(1, SIZES.length)]);
   }
 
   /** Whether a bundle of this size must leave as fragments. */

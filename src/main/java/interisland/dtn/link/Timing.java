@@ -21,6 +21,7 @@ final class Timing {
   /** Below this round trip, waiting for an answer costs less than sending blind. */
   static final long SHORT_HOP_MS = 2000;
 
+  private static final int FEW_PACKETS = 2;
   private static final long MARGIN_MS = 3000;
   private static final long MARGIN_REAL_MS = 1500;
   private static final int PACKETS_THERE = 12;
@@ -106,7 +107,16 @@ final class Timing {
   }
 
   boolean isShort() {
-    return roundTrip < SHORT_HOP_MS;
+    return roundTrip < Math.max(SHORT_HOP_MS, fewPacketsMs());
+  }
+
+  /**
+   * The time of a few full datagrams. On a thin link, sending them blind takes longer than asking.
+   */
+  long fewPacketsMs() {
+    return window.isEmpty()
+        ? 0
+        : window.get().sendingMs(FEW_PACKETS * BundleFraming.MAX_PACKET_BYTES);
   }
 
   /**

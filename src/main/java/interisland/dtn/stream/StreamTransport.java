@@ -20,6 +20,7 @@ import interisland.dtn.link.MulticastSplitter;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Progress;
+import interisland.dtn.link.PulseTurns;
 import interisland.dtn.link.Topology;
 import interisland.dtn.link.Transit;
 import interisland.federation.Federation;
@@ -156,12 +157,12 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
-  public void pulse(String to, Channel channel, String about, byte[] message) {
+  public void pulse(String to, Channel channel, String about, long staleAfterMs, byte[] message) {
     if (message.length > MAX_PULSE_BYTES) {
       throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
     }
     if (topology().knows(about)) {
-      mail.pulse(to, channel, topology().number(about), message);
+      mail.pulse(to, channel, PulseTurns.topic(topology().number(about), staleAfterMs), message);
     }
   }
 
@@ -199,6 +200,12 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     return them != null
         && Bottleneck.isFull(
             routes.get(), replica.island(), them, correspondents.all(), channel, replica.clock());
+  }
+
+  @Override
+  public boolean isRationed(String to) {
+    Link link = linkTo(to, Channel.REPLY);
+    return link != null && link.isRationed(to);
   }
 
   @Override

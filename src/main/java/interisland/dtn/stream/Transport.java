@@ -92,8 +92,10 @@ public interface Transport {
    * messages, or not at all. Only while a command is applied.
    *
    * @param about an island. It replaces only that channel's pulses about the same one.
+   * @param staleAfterMs the shortest staleness bound that it serves. If that is long, an idle link
+   *     lets such pulses take turns.
    */
-  default void pulse(String to, Channel channel, String about, byte[] message) {
+  default void pulse(String to, Channel channel, String about, long staleAfterMs, byte[] message) {
     send(to, channel, message);
   }
 
@@ -122,6 +124,11 @@ public interface Transport {
    * long as more would take to reach it. For the leader.
    */
   default boolean isBackedUp(String to, Channel channel) {
+    return false;
+  }
+
+  /** Whether our link's daily cap has only the share for misses left. For the leader. */
+  default boolean isRationed(String to) {
     return false;
   }
 

@@ -40,7 +40,12 @@ final class BareHeartbeat {
             feed.origin, state.session, 0, false, state.trail, dating, true, send.message());
     context
         .transport()
-        .pulse(to.island, SessionStream.QUICK.channel, feed.origin, envelope.encode());
+        .pulse(
+            to.island,
+            SessionStream.QUICK.channel,
+            feed.origin,
+            feed.catalog.shortestBoundMs(),
+            envelope.encode());
     return true;
   }
 

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.dtn.link.PulseTurns;
 import interisland.federation.plan.Routes;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -101,9 +102,10 @@ final class Crowding {
         .equals(routes.arrival(context.island(), island, later));
   }
 
-  /** About how long our upstream keeps back this feed's heartbeats. */
+  /** About how long our upstream and an idle link keep back this feed's heartbeats. */
   long upstreamPause(Feed feed) {
-    return pause(feed, fromUpstream.getOrDefault(feed.state.upstream, 0));
+    int forwarded = fromUpstream.getOrDefault(feed.state.upstream, 0);
+    return pause(feed, forwarded) + PulseTurns.pauseMs(forwarded);
   }
 
   private long pause(Feed feed, int feeds) {

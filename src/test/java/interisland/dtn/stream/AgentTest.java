@@ -10,12 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dtn.stream.Space.Hours;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
+import interisland.node.config.Scenario.Fades;
+import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two islands with another implementation's agent between them, which stores all that it gets. */
 class AgentTest {
@@ -36,6 +39,26 @@ class AgentTest {
     assertNothingWentTwice(5_000_000);
     assertThat(agent.mostHeld).isLessThan(500);
     assertThat(space.direction("b", "ion").bytes).isLessThan(20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.05})
+  void aWayThatHasShownLossGetsRepairInProportion(double loss) {
+    Noise lossy = new Noise(loss, 1, 0, 0, Fades.NONE, Modem.AS_PLANNED);
+    space
+        .oneWay("a", "ion", ALWAYS, RATE, 10 * MINUTE, lossy)
+        .oneWay("ion", "a", ALWAYS, RATE, 10 * MINUTE, Noise.NONE)
+        .link("ion", "b", ALWAYS, RATE, 0, Noise.NONE)
+        .publish();
+    a.write("b", Channel.DELTA, 30, 100_000);
+    space.run(3 * HOUR);
+    long before = space.direction("a", "ion").bytes;
+
+    a.write("b", Channel.DELTA, 30, 100_000);
+    arrives(Channel.DELTA, 60, 11 * MINUTE);
+    space.run(DAY);
+
+    assertThat((space.direction("a", "ion").bytes - before) / 3e6).isLessThan(1.15 + 2 * loss);
   }
 
   @Test

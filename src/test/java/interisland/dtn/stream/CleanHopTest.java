@@ -32,6 +32,24 @@ class CleanHopTest {
     takeFewerDatagramsThan(100, 240, 120);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 12", "1320, 24"})
+  void soDoesARequestThatOvertakesABacklog(long lightS, int limit) {
+    open(lightS, 0);
+    a.write("b", Channel.DELTA, 10, 100_000);
+    space.run(2 * SECOND);
+    space.recording = true;
+
+    a.write("b", Channel.REQUEST, 1, 600);
+    assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, lightMs + SECOND)).isTrue();
+    space.run(2 * lightMs);
+
+    // Nothing else is of its size.
+    assertThat(
+            space.recorded.stream().filter(each -> each.length > 600 && each.length < 800).count())
+        .isBetween(1L, (long) limit);
+  }
+
   private void takeFewerDatagramsThan(int limit, long lightS, int heartbeats) {
     open(lightS, heartbeats);
     space.recording = true;

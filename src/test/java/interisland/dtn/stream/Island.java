@@ -259,7 +259,8 @@ final class Island {
       String first = write.to.getFirst();
       Stream stream = new Stream(first, write.channel);
       if (write.size == PULSE) {
-        transport.pulse(first, write.channel, name, (PULSE_TEXT + write.number).getBytes(US_ASCII));
+        transport.pulse(
+            first, write.channel, name, 0, (PULSE_TEXT + write.number).getBytes(US_ASCII));
       } else if (written.getOrDefault(stream, 0) == write.number
           && restarts.getOrDefault(first, 0) == write.restarts) {
         written.put(stream, write.number + 1);

@@ -72,6 +72,15 @@ class RealLinkTest {
     assertThat(hop().datagramBytes()).isBetween(mtu / 2, mtu - 28);
   }
 
+  /** A full modem drops a fragment of nearly every bundle, so hardly a packet is reported. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1})
+  void aThinnerLinkIsFoundThoughBundlesCrossItInThirds(double loss) {
+    open(32_000, 140, loss(loss, 1).through(new Modem(18_000, 600)));
+    double leastMs = 40 * 20_000 * 1.25 * 8000 / 18_000 / Math.pow(1 - loss, 3);
+    assertThat(deliver(40) / leastMs).isLessThan(2);
+  }
+
   @Test
   void aMiddlingPacketCrossesThoughTheHalvesOfLargeOnesPassAllTheTime() {
     open(256_000, 300, Noise.NONE.through(new Modem(256_000, 790)));

@@ -18,6 +18,9 @@ record LinkShare(StateContext replica, Transport transport) {
   /** Loss delays receipts too, and a lossy link would idle if each late one stopped the changes. */
   private static final int REPLIES_UNPACED = 8;
 
+  /** So that little more is sent than an answer needs. */
+  private static final int RATIONED_BYTES = 200;
+
   private static final long RECEIPT_MARGIN_MS = 2000;
   private static final long RECEIPT_MARGIN_REAL_MS = 1000;
 
@@ -29,7 +32,15 @@ record LinkShare(StateContext replica, Transport transport) {
         transport.room(island, Transport.Channel.REPLY) > part * (PARTS - 1)
             && !transport.isBackedUp(island, Transport.Channel.REPLY)
             && !(subscriber.hasBacklog() && isReceiptOverdue(subscriber));
-    return clear ? Math.clamp(part, 1, ReplyWriter.MAX_BYTES) : 0;
+    int most = transport.isRationed(island) ? RATIONED_BYTES : ReplyWriter.MAX_BYTES;
+    return clear && !isHeldByCap(subscriber) ? Math.clamp(part, 1, most) : 0;
+  }
+
+  /** The last of a daily cap is for misses, and for the changes that their answers wait behind. */
+  boolean isHeldByCap(NameSubscriber subscriber) {
+    return subscriber.awaitedSeals.isEmpty()
+        && subscriber.heldUp.isEmpty()
+        && transport.isRationed(subscriber.island);
   }
 
   private boolean isReceiptOverdue(NameSubscriber subscriber) {

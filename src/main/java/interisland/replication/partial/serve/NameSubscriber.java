@@ -36,6 +36,12 @@ public final class NameSubscriber {
   /** The zones whose {@link Served#due} is set. */
   final NavigableSet<Name> due = new TreeSet<>();
 
+  /**
+   * The due zones whose seal a host may wait for. It differs between nodes, so only the leader's
+   * pace may depend on it.
+   */
+  final NavigableSet<Name> awaitedSeals = new TreeSet<>();
+
   private final Store store;
   private final NavigableMap<Name, Served> zones = new TreeMap<>();
   private @Nullable Sweep sweep;
@@ -63,6 +69,7 @@ public final class NameSubscriber {
           zones.put(apex, served);
           if (served.due) {
             due.add(apex);
+            awaitedSeals.add(apex);
           }
           if (!served.checked) {
             unchecked.add(apex);
@@ -135,6 +142,15 @@ public final class NameSubscriber {
     return Collections.unmodifiableMap(zones);
   }
 
+  /** The shortest staleness bound that it has been told of. */
+  long shortestBoundMs() {
+    return zones.values().stream()
+        .filter(Served::wasSealed)
+        .mapToLong(served -> served.staleAfterMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Changes the record of a zone, which starts if there is none, and makes a seal due. */
   void change(Name apex, Consumer<Served> change) {
     Served served = zones.computeIfAbsent(apex, _ -> new Served());
@@ -162,6 +178,7 @@ public final class NameSubscriber {
     Served served = served(apex);
     served.due = false;
     due.remove(apex);
+    awaitedSeals.remove(apex);
     if (served.names == 0) {
       zones.remove(apex);
       unchecked.remove(apex);
@@ -183,6 +200,7 @@ public final class NameSubscriber {
     asked.clear();
     marks.clear();
     due.clear();
+    awaitedSeals.clear();
     zones.clear();
     store.deletePrefix(PartialTable.SERVED.key(island).toBytes());
   }

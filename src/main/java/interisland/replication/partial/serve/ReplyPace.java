@@ -52,7 +52,9 @@ final class ReplyPace {
     boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
     boolean urgent =
         asked || (due > 0 && due < dueAtLastWrite) || (rested && (heartbeat || due > 0));
-    if (subscriber.isLeaving() || !(urgent || subscriber.hasMarks())) {
+    if (subscriber.isLeaving()
+        || !(urgent || subscriber.hasMarks())
+        || (due > 0 && !asked && share.isHeldByCap(subscriber))) {
       return null;
     }
     long room = transport.room(subscriber.island, Transport.Channel.REPLY);
@@ -66,13 +68,7 @@ final class ReplyPace {
     wroteNanos = replica.loop().nanos();
     dueAtLastWrite = due;
     if (heartbeat) {
-      long pause = HEARTBEAT_MS;
-      for (Served served : subscriber.zones().values()) {
-        if (served.wasSealed()) {
-          pause = Math.min(pause, served.staleAfterMs / BEATS_PER_BOUND);
-        }
-      }
-      nextHeartbeat = now + pause;
+      nextHeartbeat = now + Math.min(HEARTBEAT_MS, subscriber.shortestBoundMs() / BEATS_PER_BOUND);
     }
     int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
     return new PartialCommand.Answer(subscriber.island, maxBytes, heartbeat);

@@ -474,6 +474,9 @@ public final class ReplyWriter {
   private void add(Name apex, Item item, int size) {
     items.computeIfAbsent(apex, _ -> new ArrayList<>()).add(item);
     subscriber.makeDue(apex);
+    if (item.asked()) {
+      subscriber.awaitedSeals.add(apex);
+    }
     bytes += size;
   }
 
@@ -608,7 +611,7 @@ public final class ReplyWriter {
                 more)
             .toBytes();
     if (pulse) {
-      transport.pulse(to.island, Transport.Channel.REPLY, to.island, message);
+      transport.pulse(to.island, Transport.Channel.REPLY, to.island, to.shortestBoundMs(), message);
       return;
     }
     if (message.length <= Transport.MAX_MESSAGE_BYTES) {

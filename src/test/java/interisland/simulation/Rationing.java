@@ -1,0 +1,63 @@
+package interisland.simulation;
+
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.plan.Contact;
+import interisland.node.config.Scenario.NoisyContact;
+import java.util.List;
+
+/**
+ * Ends a seed whose daily caps bind. Clients go on for some days, and then a new plan lifts the
+ * caps. That plan must itself cross the capped links.
+ */
+final class Rationing {
+  /** A cap counts any 24 hours, by whole hours. */
+  private static final long DAY_MS = World.DAY + World.HOUR;
+
+  private static final int LOADED_DAYS = 2;
+  private static final int DAYS_FOR_THE_PLAN = 10;
+
+  private final Trial trial;
+  private final World world;
+
+  Rationing(Trial trial) {
+    this.trial = trial;
+    world = trial.world;
+  }
+
+  void play() {
+    for (int day = 0; day < LOADED_DAYS; day++) {
+      trial.load(3000, false);
+      world.skip(DAY_MS);
+    }
+    Site home = world.sites().getFirst();
+    if (!world.runUntil(
+        () -> home.voters().stream().allMatch(Machine::serves), Convergence.usualMs(world))) {
+      throw new Violation(Invariant.PROGRESS, home.name() + " does not serve");
+    }
+    trial.referee.note("the caps are lifted");
+    for (Space.Direction direction : world.space.directions()) {
+      direction.contacts.replaceAll(
+          each -> new NoisyContact(each.contact().capped(0), each.noise()));
+    }
+    var lift =
+        new DirectoryCommand.SetPlan(
+            plan(home).stream().map(each -> each.capped(0)).toList(), false);
+    world.await(home.voters().getFirst().gateway().island().state().propose(lift));
+    for (int day = 0; !world.runUntil(this::isLifted, 10_000); day++) {
+      if (day == DAYS_FOR_THE_PLAN) {
+        throw new Violation(Invariant.PROGRESS, "a new plan never crosses the capped links");
+      }
+      world.skip(DAY_MS);
+    }
+  }
+
+  private boolean isLifted() {
+    return world.sites().stream()
+        .flatMap(site -> plan(site).stream())
+        .allMatch(contact -> contact.maxBytesPerDay() == 0);
+  }
+
+  private static List<Contact> plan(Site site) {
+    return site.voters().getFirst().gateway().island().directory().federation().contacts();
+  }
+}
