@@ -109,7 +109,9 @@ class CodeTest {
               Frame.Query _,
               Frame.Batch _,
               Frame.SizeProbe _,
-              Frame.SizeAnswer _ ->
+              Frame.SizeAnswer _,
+              Frame.Mark _,
+              Frame.Count _ ->
               inbound.report(0, false);
         }
       } catch (MalformedException e) {
