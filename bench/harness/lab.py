@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 import subprocess
 import time
 import urllib.error
@@ -14,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.machine import Failure, Layout, Server, await_true, format_cpus, pinned
-from harness.network import Network
+from harness.network import Network, configure
 from harness.workload import ON_DEMAND_ZONE, Workload
 
 DAY_S = 86_400
@@ -67,10 +66,16 @@ DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def call(url: str, body: bytes | None = None, token: str = "", seconds: float = 30) -> Any:
+    return json.loads(fetch(DIRECT, url, body, token, seconds))
+
+
+def fetch(
+    opener: urllib.request.OpenerDirector, url: str, body: bytes | None, token: str, seconds: float
+) -> bytes:
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     try:
-        with DIRECT.open(urllib.request.Request(url, body, headers), timeout=seconds) as reply:
-            return json.load(reply)
+        with opener.open(urllib.request.Request(url, body, headers), timeout=seconds) as reply:
+            return bytes(reply.read())
     except urllib.error.HTTPError as error:
         raise Failure(f"{url}: {error.code} {error.read().decode()[:500]}") from error
     except OSError as error:
@@ -144,9 +149,7 @@ class Lab:
         """A lab starts on loopback, so Tharsis's gateways start again with other configs."""
         for node, server in enumerate(self.servers()):
             if settings := self.network.settings(node, server.dns.partition(":")[2]):
-                config = self.folder / server.name / "node.toml"
-                lines = "".join(f'{key} = "{value}"\n' for key, value in settings.items())
-                config.write_text(re.sub(r"(?m)^dns = .*\n", lines, config.read_text()))
+                configure(self.folder / server.name / "node.toml", settings)
                 self.moved[server.name] = settings["dns"], self.network.arrivals(node)
                 server.kill()
                 await_true(f"{server.name} to answer", self.restart(server).serial, 120)
