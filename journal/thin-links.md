@@ -26,3 +26,8 @@ In the fleet's day, sites at 2.4 and 9.6 kbit/s were current 304 and 85 s after 
 ## What it costs
 
 A thin hop with a round trip of up to 10 s now has no spare repair, so a loss costs that round trip. The shortest cut is now the slowest: probably no later report comes, and the lost packets wait until the neighbour counts as silent.
+
+## What it uncovered
+
+Seed 860400 then left an island cut off for good. A silent short hop sends only probes, and only an unanswered packet moved it on to the neighbour's next address. If that was a follower, and the leader's plan had run out, nobody ever answered.
+Any short hop could have met this. Probes now go to each address in turn.

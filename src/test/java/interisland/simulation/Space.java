@@ -43,6 +43,8 @@ public final class Space {
     /** The datagrams that the far end takes no notice of. */
     Predicate<byte[]> ignored = _ -> false;
 
+    private int searched;
+
     private Direction(String from, String to, RandomGenerator random) {
       this.from = from;
       this.to = to;
@@ -152,7 +154,14 @@ public final class Space {
       @Override
       public void send(String to, byte[] datagram) {
         if (alive.getAsBoolean()) {
-          carry(direction(from, to), receiver, datagram);
+          carry(direction(from, to), receiver, direction(from, to).aim, datagram);
+        }
+      }
+
+      @Override
+      public void search(String to, byte[] probe, BooleanSupplier paid) {
+        if (alive.getAsBoolean() && paid.getAsBoolean()) {
+          carry(direction(from, to), receiver, ++direction(from, to).searched, probe);
         }
       }
 
@@ -177,7 +186,7 @@ public final class Space {
     };
   }
 
-  private void carry(Direction direction, int sender, byte[] datagram) {
+  private void carry(Direction direction, int sender, int aim, byte[] datagram) {
     world.record(datagram);
     tap.accept(direction.from, datagram);
     direction.count(datagram.length, world.now());
@@ -186,7 +195,6 @@ public final class Space {
     if (!direction.down) {
       lastDeparture.put(direction.from, world.now());
     }
-    int aim = direction.aim;
     Runnable arrive =
         () -> {
           lastArrival.put(direction.to, world.now());

@@ -44,6 +44,14 @@ public interface ConvergenceLayer {
     }
   }
 
+  /**
+   * Sends a probe to a silent party, as an answer by {@link #sendPaid}. Each goes to the next of
+   * its addresses, since only its leader may be able to answer.
+   */
+  default void search(String party, byte[] probe, BooleanSupplier paid) {
+    sendPaid(party, probe, true, paid);
+  }
+
   /** Whether a NAT may lie between us and that party, and forget us while we send nothing. */
   default boolean needsKeepalives(String party) {
     return false;

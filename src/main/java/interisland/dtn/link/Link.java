@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -523,12 +524,13 @@ public final class Link {
     }
     for (byte[] datagram : datagrams(neighbour, frame, now)) {
       pacer.sent(window, datagram.length);
-      node.wire()
-          .sendPaid(
-              window.to(),
-              datagram,
-              !isData(frame),
-              () -> !window.isCapped() || budget(window).spend(window, datagram.length, now));
+      BooleanSupplier paid =
+          () -> !window.isCapped() || budget(window).spend(window, datagram.length, now);
+      if (neighbour.isSoughtBy(frame)) {
+        node.wire().search(window.to(), datagram, paid);
+      } else {
+        node.wire().sendPaid(window.to(), datagram, !isData(frame), paid);
+      }
     }
     return 0;
   }

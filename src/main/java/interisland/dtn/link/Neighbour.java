@@ -117,6 +117,12 @@ final class Neighbour {
         : List.of(known);
   }
 
+  /** Whether the neighbour is silent, and this frame asks it for a sign of life. */
+  boolean isSoughtBy(Frame frame) {
+    return sender.isSilent()
+        && (frame instanceof Frame.Invitation || frame.equals(new Frame.Probe(false)));
+  }
+
   private static boolean mayRevive(Frame frame) {
     return frame instanceof Frame.Probe
         || frame instanceof Frame.Invitation

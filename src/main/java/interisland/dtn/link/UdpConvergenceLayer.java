@@ -49,6 +49,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private Map<String, List<InetSocketAddress>> neighbours;
   private final Alarms alarms;
   private final Map<String, Integer> chosen = new HashMap<>();
+  private final Map<String, Integer> searched = new HashMap<>();
   private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
@@ -109,19 +110,30 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   @Override
   public void sendPaid(String party, byte[] datagram, boolean answer, BooleanSupplier paid) {
+    sendInTurn(party, chosen.getOrDefault(party, 0), datagram, answer, paid);
+  }
+
+  @Override
+  public void search(String party, byte[] probe, BooleanSupplier paid) {
+    int turn = (searched.getOrDefault(party, 0) + 1) % Math.max(1, listed(party).size());
+    searched.put(party, turn);
+    sendInTurn(party, turn, probe, true, paid);
+  }
+
+  private void sendInTurn(
+      String party, int turn, byte[] datagram, boolean answer, BooleanSupplier paid) {
     if (addresses(party).isEmpty()) {
       fail(party, "this node's config has no address for it under [neighbours]");
       return;
     }
-    for (InetSocketAddress address : targets(party, answer)) {
+    for (InetSocketAddress address : targets(party, turn, answer)) {
       if (paid.getAsBoolean()) {
         send(party, address, datagram);
       }
     }
   }
 
-  private Set<InetSocketAddress> targets(String party, boolean answer) {
-    int turn = chosen.getOrDefault(party, 0);
+  private Set<InetSocketAddress> targets(String party, int turn, boolean answer) {
     Set<InetSocketAddress> targets = new LinkedHashSet<>(List.of(addresses(party).get(turn)));
     InetSocketAddress other = unlisted.get(party);
     if (answer && other != null) {

@@ -166,6 +166,15 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  @Override
+  public void search(String party, byte[] probe, BooleanSupplier paid) {
+    if (peers.containsKey(party)) {
+      ConvergenceLayer.super.search(party, probe, paid);
+    } else {
+      datagrams.search(party, probe, paid);
+    }
+  }
+
   /** A session keeps itself alive. */
   @Override
   public boolean needsKeepalives(String party) {

@@ -101,6 +101,25 @@ class UdpConvergenceLayerTest {
   }
 
   @Test
+  void probesTryEveryAddressAndLeaveTheChosenOneAlone() throws IOException {
+    try (var first = new DatagramSocket(ANY_PORT);
+        var second = new DatagramSocket(ANY_PORT);
+        var third = new DatagramSocket(ANY_PORT);
+        var wire =
+            UdpConvergenceLayer.open(
+                ANY_PORT,
+                Map.of("mars", List.of(address(first), address(second), address(third))),
+                new Alarms())) {
+      wire.search("mars", new byte[] {1}, () -> true);
+      wire.search("mars", new byte[] {2}, () -> true);
+      wire.send("mars", new byte[] {3});
+      assertThat(receive(second).getData()).containsExactly(1);
+      assertThat(receive(third).getData()).containsExactly(2);
+      assertThat(receive(first).getData()).containsExactly(3);
+    }
+  }
+
+  @Test
   void aNeighbourWithoutAnAddressRaisesAnAlarm() throws IOException {
     Alarms alarms = new Alarms();
     try (var wire = UdpConvergenceLayer.open(ANY_PORT, Map.of(), alarms)) {
