@@ -29,11 +29,15 @@ final class TableZones implements Zones {
   public @Nullable Zone enclosing(byte[] name, int from, int to) {
     for (int at = from; at < to; at += name[at] + 1) {
       Zone zone = zones.get(name, at, to);
-      if (zone != null || (claims.get(name, at, to) instanceof Claim claim && claim.cuts())) {
+      if (zone != null || cuts(claims.get(name, at, to))) {
         return zone;
       }
     }
     return null;
+  }
+
+  private static boolean cuts(@Nullable Claim claim) {
+    return claim != null && claim.cuts();
   }
 
   @Override
