@@ -92,7 +92,7 @@ final class LargeZoneFiles {
             for (byte[] entries = frames.nextBytes();
                 entries.length > 0;
                 entries = frames.nextBytes()) {
-              WrittenEntries.redo(entries, new ByteReader(entries), writer, new Prefetcher());
+              new EntryRedoer().redo(entries, new ByteReader(entries), writer);
             }
             return writer;
           });

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The entries whose hashes share a prefix, in one off-heap block: a header, a linear-probing index,
  * the entries that it was packed with, and those appended since. One thread appends while any read.
  *
- * <p>Bytes of an entry never change. An appended one is preceded by its version and the offset of
- * the one that it replaces, so a reader walks back to the one that its version may see. An index
- * slot is an offset in its low bits and a part of the hash in the rest; zero is empty. Callers keep
- * a {@link ShardMap} that lists the shard reachable while they use it.
+ * <p>Bytes of an entry never change once a snapshot shows them. An appended one is preceded by its
+ * version and the offset of the one that it replaces, so a reader walks back to the one that its
+ * version may see. An index slot is an offset in its low bits and a part of the hash in the rest;
+ * zero is empty. Callers keep a {@link ShardMap} that lists the shard reachable while they use it.
  *
  * <p>Anyone can choose names whose {@link Name#hash} is the same. An index that such names have
  * clogged is made anew by {@link SecretHash}, in memory only.
@@ -404,6 +404,24 @@ final class Shard {
     long hash = secret ? SecretHash.of(entry.bytes(), 1, entry.keyLength()) : nameHash;
     VarHandle.releaseFence();
     ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
+    return true;
+  }
+
+  /** Replaces the bytes of a slot's entry, unless the new one is larger. No reader may have it. */
+  boolean overwrite(int slot, Node entry) {
+    long at = address + (word(slot) & offsetMask);
+    int room = ALL.get(JAVA_BYTE, at) & 0xff;
+    int size = entry.recordsTo();
+    if (size > room || room == LONG_SIZE) {
+      return false;
+    }
+    deadBytes += room - size;
+    deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - deleted(at);
+    if (base != null) {
+      base = null;
+    }
+    ALL.set(JAVA_BYTE, at, (byte) size);
+    MemorySegment.copy(entry.bytes(), 0, ALL, JAVA_BYTE, at + 1, size);
     return true;
   }
 

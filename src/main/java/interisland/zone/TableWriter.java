@@ -13,12 +13,18 @@ import org.jspecify.annotations.Nullable;
  * shard; a full shard is repacked into a new block, and earlier versions keep the old one.
  */
 final class TableWriter {
+  /** Changes of less than this share of a table fit the room that a calm table has. */
+  private static final int FEW_CHANGES_DIVISOR = 128;
+
   private NameTable next;
   private @Nullable NameTable frozen;
   private boolean layoutShared;
   private Room room;
   private long churn;
   private boolean whole;
+
+  /** How many more bytes of entries are redone before any is overwritten. */
+  private long appendable;
 
   /** It hears of each entry as it is written, but of the apex only when a version is frozen. */
   private @Nullable Signing signing;
@@ -30,6 +36,7 @@ final class TableWriter {
     this.next = new NameTable(apex, new ShardMap(shards, 0), 0);
     this.room = room;
     churn = shards.stream().filter(Shard::isRoomy).mapToLong(Shard::capacity).sum();
+    appendable = shards.stream().mapToLong(Shard::capacity).sum() / FEW_CHANGES_DIVISOR;
     shards.stream().filter(Shard::isClogged).forEach(this::unclog);
   }
 
@@ -94,6 +101,26 @@ final class TableWriter {
         Reference.reachabilityFence(layout);
       }
       slot = makeRoom(shard, hash, entry);
+    }
+  }
+
+  /**
+   * Hears of entries that are to be redone, and says whether to try {@link #overwrite}. That needs
+   * a table that was never frozen, and so has no reader. A few changes are still appended, since
+   * the next checkpoint then need not write the whole table.
+   */
+  boolean mayOverwrite(int bytes) {
+    appendable -= bytes;
+    return next.version() == 0 && appendable < 0;
+  }
+
+  /** As {@link #write}, but in the place of the name's last entry. False if it does not fit. */
+  boolean overwrite(long hash, Node entry) {
+    ShardMap layout = next.layout();
+    try {
+      return entry.slot >= 0 && layout.shard(hash).overwrite(entry.slot, entry);
+    } finally {
+      Reference.reachabilityFence(layout);
     }
   }
 

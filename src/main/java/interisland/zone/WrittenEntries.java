@@ -1,8 +1,6 @@
 package interisland.zone;
 
-import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,9 +9,6 @@ import java.util.List;
  * ZoneEditor#MAX_CHANGE_BYTES} they are only counted. One thread owns it.
  */
 final class WrittenEntries {
-  /** The memory of this many names is fetched at once, so that their cache misses overlap. */
-  private static final int AHEAD = Prefetcher.WRITER_NAMES;
-
   /** A run is ended at this size, so that no long array has to grow. */
   private static final int RUN_BYTES = 8 << 10;
 
@@ -55,33 +50,6 @@ final class WrittenEntries {
       out.raw(run.array(), 0, run.size());
     }
     out.raw(last.array(), 0, last.size());
-  }
-
-  /** Writes into a table the entries that {@link #write} put at this place in the bytes. */
-  static void redo(byte[] bytes, ByteReader in, TableWriter writer, Prefetcher prefetcher) {
-    int end = in.count(in.remaining()) + in.position();
-    Name apex = writer.latest().apex();
-    int[] starts = new int[AHEAD];
-    int[] sizes = new int[AHEAD];
-    long[] hashes = new long[AHEAD];
-    byte[] name = new byte[Name.MAX_BYTES];
-    Node node = new Node();
-    while (in.position() < end) {
-      int count = 0;
-      for (; count < AHEAD && in.position() < end; count++) {
-        sizes[count] = in.count(in.remaining());
-        starts[count] = in.skip(sizes[count]);
-        hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], apex, name));
-      }
-      prefetcher.fetchNames(writer.latest(), hashes, count);
-      for (int i = 0; i < count; i++) {
-        int length = Node.copyName(bytes, starts[i], apex, name);
-        writer.latest().seek(name, 0, length, hashes[i], node);
-        System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
-        node.parse();
-        writer.write(hashes[i], node);
-      }
-    }
   }
 
   private boolean hasRoom(long more) {

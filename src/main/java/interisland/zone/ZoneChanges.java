@@ -85,14 +85,13 @@ final class ZoneChanges {
     if (in.u8() == 1) {
       target.setOrigins(Origins.read(in));
     }
-    Prefetcher prefetcher = new Prefetcher();
+    EntryRedoer entries = new EntryRedoer();
     while (in.remaining() > 0) {
       int kind = in.u8();
       if (kind == REMOVED) {
         target.remove(Name.fromWire(in.sized()));
       } else {
-        WrittenEntries.redo(
-            encoded, in, target.describe(Description.read(in), kind == REPLACED), prefetcher);
+        entries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED));
       }
     }
   }

@@ -17,6 +17,15 @@ public interface ZoneEditor {
   /** The most that {@link #takeChanges} gives. */
   int MAX_CHANGE_BYTES = 3 << 20;
 
+  /** Saved zones that no snapshot shows yet, which makes changing them cheaper. */
+  interface Draft {
+    /** As {@link ZoneEditor#redo}. */
+    void redo(byte[] changes);
+
+    /** Replaces everything in the editor with these zones. The draft must not be used again. */
+    void adopt();
+  }
+
   /** A whole zone under construction, which nothing sees until it is installed. Any one thread. */
   interface Builder {
     /** Adds a record, the SOA included, in any order. A repeat is ignored. */
@@ -114,8 +123,13 @@ public interface ZoneEditor {
   }
 
   /**
-   * Replaces everything with a saved state. Damage throws {@link
+   * Reads a saved state, and leaves the editor as it is. Damage throws {@link
    * interisland.base.codec.MalformedException}.
    */
-  void load(Path file);
+  Draft draft(Path file);
+
+  /** Replaces everything with a saved state. */
+  default void load(Path file) {
+    draft(file).adopt();
+  }
 }

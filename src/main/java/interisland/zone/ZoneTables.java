@@ -282,18 +282,40 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
-  public void load(Path file) {
+  public Draft draft(Path file) {
     SavedZones saved = SavedZones.read(file);
-    List.copyOf(held.keySet()).forEach(this::remove);
+    ZoneTables drafted = new ZoneTables();
     for (SavedZones.Loaded zone : saved.zones()) {
-      add(zone.description(), zone.contents());
+      drafted.add(zone.description(), zone.contents());
     }
-    take(saved.origins());
+    drafted.take(saved.origins());
+    drafted.changed.clear();
+    return new Draft() {
+      @Override
+      public void redo(byte[] encoded) {
+        drafted.redo(encoded);
+      }
+
+      @Override
+      public void adopt() {
+        replaceWith(drafted, saved);
+      }
+    };
+  }
+
+  private void replaceWith(ZoneTables drafted, SavedZones saved) {
+    List.copyOf(held.keySet()).forEach(this::remove);
+    drafted.held.forEach(this::add);
+    claims = drafted.claims;
+    confirmations = drafted.confirmations;
     changes = new ZoneChanges();
+    snapshot = null;
     freeze();
     for (SavedZones.Loaded zone : saved.zones()) {
       Name apex = zone.description().apex();
-      requireNonNull(zones.get(apex.wire(), 0, apex.length())).savedAs = zone.savedAs();
+      if (!drafted.changed.containsKey(apex)) {
+        requireNonNull(zones.get(apex.wire(), 0, apex.length())).savedAs = zone.savedAs();
+      }
     }
   }
 

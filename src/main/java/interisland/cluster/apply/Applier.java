@@ -47,6 +47,7 @@ public final class Applier {
 
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private static final long RULING_MS = 100;
+  private static final long IDLE_DRAFT_MS = 1000;
 
   private final DataFolder data;
   private final Environment environment;
@@ -63,6 +64,10 @@ public final class Applier {
   private volatile @Nullable LogStore newestLog;
   private volatile long committed;
   private volatile long applied;
+
+  /** The position of a state that is still a draft, or 0. */
+  private volatile long drafted;
+
   private volatile boolean returned;
   private volatile boolean sharesFiles = true;
   private volatile @Nullable Checkpoint newestCheckpoint;
@@ -98,6 +103,11 @@ public final class Applier {
 
   public long applied() {
     return applied;
+  }
+
+  /** As {@link #applied}, but a draft of the state counts too. */
+  public long reached() {
+    return Math.max(drafted, applied);
   }
 
   public long committed() {
@@ -213,7 +223,7 @@ public final class Applier {
     log = source;
     failures.follow(source);
     schedule.found(checkpoint.position());
-    if (!sound || applied < checkpoint.position()) {
+    if (!sound || reached() < checkpoint.position()) {
       try {
         guarded(source, () -> take(source, checkpoint));
       } catch (RuntimeException e) {
@@ -227,16 +237,28 @@ public final class Applier {
   }
 
   private void restore(Checkpoint checkpoint) {
-    witnesses.restoring();
-    state.restore(checkpoint);
-    state.store().onDamage(this::damaged);
-    applied = checkpoint.position();
-    stretches.restored();
-    schedule.restored();
-    sound = true;
+    beginDraft(checkpoint);
+    show();
     if (returned) {
       proposer.restored(state.mark().voters());
     }
+  }
+
+  private void beginDraft(Checkpoint checkpoint) {
+    witnesses.restoring();
+    state.beginDraft(checkpoint);
+    drafted = checkpoint.position();
+    stretches.restored();
+    schedule.restored();
+    sound = true;
+  }
+
+  /** Gives the machine, and all who read it, what a checkpoint or effects have brought. */
+  private void show() {
+    state.redone();
+    state.store().onDamage(this::damaged);
+    applied = state.mark().position();
+    drafted = 0;
   }
 
   /** Whichever thread meets damage in the store, the node goes back to its checkpoint. */
@@ -251,21 +273,43 @@ public final class Applier {
 
   /** Until the node has first returned, it goes on from a checkpoint by effects. */
   private void take(LogStore source, Checkpoint checkpoint) {
-    restore(checkpoint);
-    LOG.info("opened the checkpoint at {}", applied);
-    if (!returned && source.orderedSkip() <= applied) {
+    if (returned) {
+      restore(checkpoint);
+      failures.reached(applied);
+      LOG.info("opened the checkpoint at {}", applied);
+      return;
+    }
+    beginDraft(checkpoint);
+    LOG.info("opened the checkpoint at {}", drafted);
+    if (source.orderedSkip() <= drafted) {
       stretches.redoOwn(mark -> holds(source, mark));
-      applied = state.mark().position();
+      drafted = state.mark().position();
     }
-    failures.reached(applied);
-    if (!returned) {
-      returning =
-          new Return(
-              state.cluster(),
-              environment.state()::nanos,
-              after -> environment.raft().execute(() -> listener.wantsEffects(after)));
-      LOG.info("at {} by its own effects", applied);
-    }
+    LOG.info("at {} by its own effects", drafted);
+    Return way =
+        new Return(
+            state.cluster(),
+            environment.state()::nanos,
+            after -> environment.raft().execute(() -> listener.wantsEffects(after)));
+    returning = way;
+    watchDraft(way);
+  }
+
+  /** A node whose peers give it nothing, as when it is alone, still has a status to report. */
+  private void watchDraft(Return way) {
+    long before = drafted;
+    environment
+        .state()
+        .schedule(
+            IDLE_DRAFT_MS,
+            () -> {
+              if (drafted == before) {
+                way.stalled();
+                wake();
+              } else if (state.isDraft()) {
+                watchDraft(way);
+              }
+            });
   }
 
   private static boolean holds(LogStore source, Mark mark) {
@@ -275,15 +319,16 @@ public final class Applier {
 
   /** Takes a step of the return, unless that is to apply the next entry from the log. */
   private boolean isEntryDue(LogStore source, Return way, long limit) {
-    List<Effects> run = way.take(applied, limit);
-    if (!run.isEmpty()) {
-      guarded(source, () -> stretches.redo(run));
-      applied = state.mark().position();
-      failures.applied(applied, new ReplicatedState.Nothing());
+    List<Effects> run = way.take(state.mark().position(), limit, state.isDraft());
+    if (!run.isEmpty() || (state.isDraft() && way.needsMachine(drafted))) {
+      guarded(source, () -> redo(run));
       wake();
       return false;
     }
-    way.askForTheRest(applied);
+    way.askForTheRest(state.mark().position());
+    if (state.isDraft()) {
+      return false;
+    }
     if (way.isOver()) {
       LOG.info("at {} by the leader's effects, with the log committed to {}", applied, limit);
       returning = null;
@@ -292,6 +337,17 @@ public final class Applier {
       schedule.returned();
     }
     return returned || way.hasGapAfter(applied);
+  }
+
+  /** A draft stays one for as long as there are effects for it. */
+  private void redo(List<Effects> run) {
+    stretches.redo(run);
+    if (state.isDraft() && !run.isEmpty()) {
+      drafted = state.mark().position();
+    } else {
+      show();
+      failures.applied(applied, new ReplicatedState.Nothing());
+    }
   }
 
   private void wake() {

@@ -60,6 +60,8 @@ public final class ReplicatedState {
 
   private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
 
+  private record Draft(Path storeFolder, ReplicatedMachine.Draft machine) {}
+
   private static final int SESSIONS = 1;
   private static final int PARTS = 2;
   private static final int TALLIES = 3;
@@ -72,6 +74,7 @@ public final class ReplicatedState {
   private final ReplicatedMachine machine;
   private Mark mark = new Mark(0, 0, List.of());
   private @Nullable Path working;
+  private @Nullable Draft draft;
   private long cluster;
   private long lastSkipped;
 
@@ -96,31 +99,66 @@ public final class ReplicatedState {
   }
 
   public void restore(Checkpoint checkpoint) {
-    Path old = working;
-    Path next = data.newScratch("state");
+    beginDraft(checkpoint);
+    redone();
+  }
+
+  /**
+   * Goes to a checkpoint, as a draft that takes only {@link #redo}s. The machine and the store's
+   * readers keep the last state, if there is one, until {@link #redone}.
+   */
+  void beginDraft(Checkpoint checkpoint) {
+    dropDraft();
+    Path folder = data.newScratch("state");
     try {
-      store.replace(data.disk().openCopy(checkpoint.store(), next));
-    } catch (UncheckedIOException e) {
-      Folders.delete(next);
+      Store rows = data.disk().openCopy(checkpoint.store(), folder);
+      store.setDraft(rows);
+      readMark(checkpoint, rows);
+      draft = new Draft(folder, machine.draft(checkpoint.folder()));
+    } catch (UncheckedIOException | MalformedException e) {
+      store.setDraft(null);
+      Folders.delete(folder);
       throw e;
     }
-    working = next;
+    beginStretch();
+  }
+
+  boolean isDraft() {
+    return draft != null;
+  }
+
+  private void dropDraft() {
+    Draft old = draft;
+    draft = null;
+    if (old != null) {
+      store.setDraft(null);
+      Folders.delete(old.storeFolder());
+    }
+  }
+
+  private void adopt(Draft next) {
+    Path old = working;
+    draft = null;
+    working = next.storeFolder();
+    store.adoptDraft();
     if (old != null) {
       Folders.delete(old);
     }
+    next.machine().adopt(mark.position(), mark.voters());
+  }
+
+  private void readMark(Checkpoint checkpoint, Store rows) {
     cluster = checkpoint.manifest().cluster();
     mark = checkpoint.manifest().mark();
     lastSkipped = 0;
     Page.walk(
-        store,
+        rows,
         Keyspace.CONSENSUS.key(TALLIES).toBytes(),
         row -> {
           if (Tally.decode(row.value()).ruling() == Tally.Ruling.SKIP) {
             lastSkipped = ByteBuffer.wrap(row.key()).getLong(Keyspace.TABLE_BYTES);
           }
         });
-    machine.restore(checkpoint.folder(), mark.position(), mark.voters());
-    beginStretch();
   }
 
   long cluster() {
@@ -162,19 +200,29 @@ public final class ReplicatedState {
     int from = in.skip(in.count(in.remaining()));
     List<FiledValue> places =
         store.redo(effects.bytes(), from, in.position(), effects.copyValues());
-    machine.redo(in.raw(effects.end() - in.position()));
+    byte[] changes = in.raw(effects.end() - in.position());
+    if (draft != null) {
+      draft.machine().redo(changes);
+    } else {
+      machine.redo(changes);
+    }
     mark = effects.to();
+    stretchFrom = mark.position();
     return effects.withValuesAt(cluster, places);
   }
 
   /** The folder of the running store, which has the values that it filed. */
   Path storeFolder() {
-    return requireNonNull(working);
+    return draft != null ? draft.storeFolder() : requireNonNull(working);
   }
 
-  /** Must follow a series of {@link #redo}s, in the same task. */
+  /** Must follow a series of {@link #redo}s: in the same task, unless they went to a draft. */
   void redone() {
-    machine.redone(mark.position(), mark.voters());
+    if (draft != null) {
+      adopt(draft);
+    } else {
+      machine.redone(mark.position(), mark.voters());
+    }
     beginStretch();
   }
 

@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  */
 public final class Return {
   /** The most that waits here, unless one answer is larger. */
-  private static final int WINDOW_BYTES = 24 << 20;
+  private static final int WINDOW_BYTES = 12 << 20;
 
   /** While more is on its way, less than this is not worth a reload of the machine. */
   private static final int LEAST_RUN_BYTES = WINDOW_BYTES / 2;
@@ -40,6 +40,11 @@ public final class Return {
   private boolean askedWithNoneWaiting;
   private boolean atEnd = true;
   private boolean ended;
+
+  /** Whether the leader has once had no more to give. */
+  private boolean drained;
+
+  private boolean stalled;
   private int silentTicks;
   private long tickedNanos;
 
@@ -86,16 +91,33 @@ public final class Return {
     waitingBytes += bytes;
     reached = effects.isEmpty() ? after : effects.getLast().to().position();
     atEnd = bytes < EffectLog.READ_BYTES;
+    drained |= atEnd;
     ended |= atEnd && askedWithNoneWaiting && bytes < LAST_BYTES;
     asked = -1;
     silentTicks = 0;
     askAhead();
   }
 
-  /** The committed effects that lead on from a position without a gap. */
-  synchronized List<Effects> take(long applied, long committed) {
+  synchronized void stalled() {
+    stalled = true;
+  }
+
+  /**
+   * Whether a draft at this position, for which there are no effects now, is to be given to the
+   * machine. That is slow, so it goes before the last question.
+   */
+  synchronized boolean needsMachine(long position) {
+    return ((ended || drained) && waiting.isEmpty()) || stalled || hasGapAfter(position);
+  }
+
+  /**
+   * The committed effects that lead on from a position without a gap.
+   *
+   * @param forDraft whether they need no reload of the machine
+   */
+  synchronized List<Effects> take(long applied, long committed, boolean forDraft) {
     List<Effects> run = new ArrayList<>();
-    if (asked >= 0 && !ended && !atEnd && waitingBytes < LEAST_RUN_BYTES) {
+    if (!forDraft && asked >= 0 && !ended && !atEnd && waitingBytes < LEAST_RUN_BYTES) {
       return run;
     }
     long at = applied;

@@ -22,9 +22,6 @@ final class Stretches {
   private static final int MAX_ENTRIES = 128;
   private static final long MAX_NANOS = 25_000_000;
 
-  /** Until a run of effects ends, the last view keeps all the memory that the run replaces. */
-  private static final int MAX_RUN_BYTES = 48 << 20;
-
   private final ReplicatedState state;
   private final EffectLog log;
   private long stretchNanos;
@@ -79,24 +76,17 @@ final class Stretches {
     for (Effects effects : run) {
       keep(state.redo(effects));
     }
-    state.redone();
   }
 
-  /** Right after a restore, redoes this node's own effects for as long as they pass the test. */
+  /** In a new draft, redoes this node's own effects for as long as they pass the test. */
   void redoOwn(Predicate<Mark> isLogged) {
-    long runBytes = 0;
     for (long before = -1; before != state.mark().position(); ) {
       before = state.mark().position();
       for (Effects effects : Effects.parse(state.cluster(), log.read(before))) {
         if (effects.from() == state.mark().position() && isLogged.test(effects.to())) {
           var _ = state.redo(effects);
           totalBytes += effects.ownWeight();
-          runBytes += effects.size();
         }
-      }
-      if (runBytes >= MAX_RUN_BYTES || (runBytes > 0 && before == state.mark().position())) {
-        state.redone();
-        runBytes = 0;
       }
     }
   }

@@ -1,5 +1,7 @@
 package interisland.cluster.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.base.store.DamagedException;
 import interisland.base.store.FiledValue;
@@ -25,6 +27,10 @@ public final class SwappableStore implements Store {
   private final NotedWrites noted = new NotedWrites();
   private final RowCache recalled = new RowCache();
   private volatile @Nullable Store current;
+
+  /** The contents that are to replace the current ones. Only {@link #redo} reaches them. */
+  private @Nullable Store draft;
+
   private final AtomicLong generation = new AtomicLong();
   private long recalledGeneration;
   private Runnable requireWriter = () -> {};
@@ -43,7 +49,7 @@ public final class SwappableStore implements Store {
   List<FiledValue> redo(byte[] writes, int from, int to, List<byte[]> values) {
     requireWriter.run();
     generation.incrementAndGet();
-    return NotedWrites.redo(writes, from, to, values, store());
+    return NotedWrites.redo(writes, from, to, values, draft != null ? draft : store());
   }
 
   @Override
@@ -54,6 +60,21 @@ public final class SwappableStore implements Store {
   @Override
   public long generation() {
     return generation.get();
+  }
+
+  /** Begins a draft, and closes any other. */
+  void setDraft(@Nullable Store next) {
+    Store old = draft;
+    draft = next;
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  void adoptDraft() {
+    Store next = requireNonNull(draft);
+    draft = null;
+    replace(next);
   }
 
   /** Closes the old store once its readers have left. */
@@ -186,6 +207,7 @@ public final class SwappableStore implements Store {
 
   @Override
   public void close() {
+    setDraft(null);
     replace(null);
   }
 

@@ -13,6 +13,15 @@ public interface ReplicatedMachine {
   /** The one format of commands, peer messages and checkpoints that this version knows. */
   int NEWEST_FORMAT = 5;
 
+  /** A checkpoint's state outside the store. Nothing reads it until it is adopted. */
+  interface Draft {
+    /** As {@link ReplicatedMachine#redo}. */
+    void redo(byte[] changes);
+
+    /** Makes it the machine's state. The store already holds the rest. */
+    void adopt(long position, List<Member> voters);
+  }
+
   /**
    * Applies one committed command, exactly once. The effect depends only on the state and the
    * arguments. A {@link interisland.base.health.Refusal} goes to the proposer, as the result does.
@@ -48,11 +57,10 @@ public interface ReplicatedMachine {
   default void check(Path file, InputStream bytes) throws IOException {}
 
   /**
-   * Takes on a checkpoint, at start or to catch up. The store already holds it. A large file is not
-   * checked beforehand, so throw {@link interisland.base.codec.MalformedException} if one is
-   * damaged.
+   * Reads a checkpoint's files, and leaves the machine as it is. A large file is not checked
+   * beforehand, so throw {@link interisland.base.codec.MalformedException} if one is damaged.
    */
-  void restore(Path folder, long position, List<Member> voters);
+  Draft draft(Path folder);
 
   /** Has the entry that is being applied make a view for readers, whether or not it changes any. */
   default void makeView() {}

@@ -90,6 +90,6 @@ final class EffectExchange {
 
   /** How far the state is, or will be once the checkpoint has been restored. */
   long reached() {
-    return Math.max(applier.applied(), checkpoints.position());
+    return Math.max(applier.reached(), checkpoints.position());
   }
 }

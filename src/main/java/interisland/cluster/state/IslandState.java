@@ -303,10 +303,27 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
+  public Draft draft(Path folder) {
+    ZoneEditor.Draft next = zones.draft(folder.resolve(ZONES_FILE));
+    return new Draft() {
+      @Override
+      public void redo(byte[] changes) {
+        next.redo(changes);
+      }
+
+      @Override
+      public void adopt(long entry, List<Member> voters) {
+        var _ = readMarks();
+        next.adopt();
+        redone(entry, voters);
+      }
+    };
+  }
+
+  /** Takes on a checkpoint, which the store already holds. */
   public void restore(Path folder, long entry, List<Member> voters) {
     var _ = readMarks();
-    zones.load(folder.resolve(ZONES_FILE));
-    redone(entry, voters);
+    draft(folder).adopt(entry, voters);
   }
 
   private Marks readMarks() {

@@ -162,7 +162,7 @@ public final class ChainMachine implements ReplicatedMachine {
 
   @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // one writer
-  public void restore(Path folder, long at, List<Member> voters) {
+  public Draft draft(Path folder) {
     Consumer<Path> meanwhile = duringRestore;
     duringRestore = _ -> {};
     meanwhile.accept(folder);
@@ -172,12 +172,20 @@ public final class ChainMachine implements ReplicatedMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    assertThat(store.get(HASH)).isEqualTo(saved);
-    ByteReader in = new ByteReader(saved);
-    hash = in.u64();
-    count = in.u64();
-    position = at;
     restores++;
-    witness.state(at, hash, voters);
+    return new Draft() {
+      private byte[] latest = saved;
+
+      @Override
+      public void redo(byte[] changes) {
+        latest = changes;
+      }
+
+      @Override
+      public void adopt(long at, List<Member> voters) {
+        ChainMachine.this.redo(latest);
+        redone(at, voters);
+      }
+    };
   }
 }
