@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 
 from harness.lab import BLACKOUT_S, CONTACT, UNTHROTTLED_BITS_PER_S, WINDOW_S, Lab, listed
@@ -21,6 +22,17 @@ FLOOD_AWAY_S = 15
 BETWEEN_S = 3
 TURN_S = 10
 PATIENCE_S = 300
+
+# The steps of a return, by what a gateway's log says at the end of each.
+STEPS = {
+    "fetching": "fetching a checkpoint",
+    "copying": "copying the checkpoint",
+    "copied": "installed the checkpoint",
+    "counts": "counts in the read fence",
+    "loaded": "opened the checkpoint",
+    "own effects": "by its own effects",
+    "peer's effects": "by the leader's effects",
+}
 
 SCENARIO = """\
 [islands.earth]
@@ -83,6 +95,7 @@ class Trial:
     def __init__(self, options: Namespace, workload: Workload, layout: Layout, lab: Lab) -> None:
         self.options, self.workload, self.layout, self.lab = options, workload, layout, lab
         self.any_answer_s: list[float] = []
+        self.steps_s: list[dict[str, float]] = []
 
     def lookups(self, **more: Path) -> Load:
         return Load(
@@ -126,11 +139,21 @@ class Trial:
         took, used = round(server.age_seconds(), 2), Counter[str]()
         for thread in server.threads().values():
             used[re.sub(r"[-#\d]+$", "", thread.name)] += round(thread.cpu_seconds * 1000)
+        self.steps_s.append(self._steps(server))
         note(f"{server.name} answers after {took} s; ms of CPU: {dict(used.most_common(10))}")
         return took
 
-    def away(self, seconds: float, emptied: bool = False) -> float:
-        victim = self.lab.with_role("follower")
+    def _steps(self, server: Server) -> dict[str, float]:
+        started, found = time.time() - server.age_seconds(), {}
+        for line in (self.lab.folder / server.name / "node.log").read_text().splitlines():
+            for step in (step for step, words in STEPS.items() if words in line):
+                age = datetime.fromisoformat(line.split()[0]).timestamp() - started
+                if age > 0:
+                    found[step] = round(age, 2)
+        return found
+
+    def away(self, seconds: float, emptied: bool = False, victim: Server | None = None) -> float:
+        victim = victim or self.lab.with_role("follower")
         victim.kill()
         time.sleep(seconds)
         if emptied:
@@ -218,7 +241,11 @@ def run(options: Namespace, workload: Workload, home: Path) -> Figures:
         lab.post(workload.edits)
         if options.tickets:
             trial.issue_tickets()
-        figures: Figures = {"idle_s": trial.away(1), "any_answer_s": trial.any_answer_s}
+        figures: Figures = {
+            "idle_s": trial.away(1),
+            "any_answer_s": trial.any_answer_s,
+            "steps_s": trial.steps_s,
+        }
         with trial.lookups() as load:
             load.start()
             load.sleep_until(WARM_UP_S)

@@ -67,15 +67,15 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             LATE: not figures["on_time"] and not options.no_retry,
         }
         if options.load_only:
-            return _judged(figures, faults | {UNDRAINED: not figures["catch_up_s"]})
+            return judged(figures, faults | {UNDRAINED: not figures["catch_up_s"]})
         if seen.catch_up_s is None:
-            if _skip_until(lab, lambda: all(s.serial() == workload.last_serial for s in alive)):
+            if skip_until(lab, lambda: all(s.serial() == workload.last_serial for s in alive)):
                 figures["catch_up_s"] = round(lab.now() - BLACKOUT_S - LIGHT_S, 1)
         figures["link_bytes"] = lab.link_bytes()
         figures["rejoin_s"] = _rejoin(lab, seen.killed, workload) if figures["catch_up_s"] else None
 
         note("waiting for the tickets' replies")
-        _skip_until(lab, lambda: all(lab.status(each)["tickets_open"] == 0 for each in alive))
+        skip_until(lab, lambda: all(lab.status(each)["tickets_open"] == 0 for each in alive))
         answering = lab.servers() if figures["catch_up_s"] else alive
         note("reading every host's inbox")
         wires.stand_for_hosts()
@@ -90,10 +90,10 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             UNDRAINED: not figures["catch_up_s"],
             "still stale after the drain": any(zone["stale"] for zone in zones),
         }
-    return _judged(figures, faults)
+    return judged(figures, faults)
 
 
-def _judged(figures: Figures, faults: dict[str, object]) -> Figures:
+def judged(figures: Figures, faults: dict[str, object]) -> Figures:
     found = [fault for fault, happened in faults.items() if happened]
     return figures | {"faults": found, "passed": not found}
 
@@ -136,7 +136,7 @@ def _rejoin(lab: Lab, killed: Server | None, workload: Workload) -> float | None
     return round(server.age_seconds(), 1)
 
 
-def _skip_until(lab: Lab, done: Callable[[], bool]) -> bool:
+def skip_until(lab: Lab, done: Callable[[], bool]) -> bool:
     """Skips on whenever all links are idle. What falls due in a skip arrives late, never early."""
     for _ in range(MAX_CROSSINGS):
         Traffic(lab, IDLE_BEFORE_SKIP_S / 2).await_idle()

@@ -44,7 +44,7 @@ def layout(options: Namespace) -> Layout:
     return Layout(nodes, load=cpus[NODES * cores :] or cpus, origin=[], rest=cpus)
 
 
-def scenario(options: Namespace, workload: Workload, places: Layout) -> str:
+def islands(options: Namespace, workload: Workload, places: Layout) -> str:
     return SCENARIO.format(
         on_demand_zone=ON_DEMAND_ZONE,
         earth_zones=listed([workload.earth, workload.on_demand()]),
@@ -52,7 +52,11 @@ def scenario(options: Namespace, workload: Workload, places: Layout) -> str:
         tharsis_zones=listed([workload.tharsis]),
         cpus=listed(places.nodes, format_cpus),
         workers=workers(options),
-    ) + CONTACT.format(
+    )
+
+
+def scenario(options: Namespace, workload: Workload, places: Layout) -> str:
+    return islands(options, workload, places) + CONTACT.format(
         near="earth",
         far="tharsis",
         start=BLACKOUT_S,
