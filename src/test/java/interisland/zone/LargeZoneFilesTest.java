@@ -153,8 +153,65 @@ class LargeZoneFilesTest {
     assertThat(fileCounts).containsExactlyInAnyOrder(2, 3);
   }
 
+  /** Entries shrink, grow, go and come back. Each round's checkpoint follows the last. */
+  @Test
+  void aDraftGivesTheSameZoneAndLeavesEarlierSnapshotsAlone() throws IOException {
+    Random random = new Random(2);
+    Path previous = save(tables, "0", null);
+    ZoneTables follower = load(previous);
+    var _ = tables.takeChanges();
+    for (int round = 1; round <= 6; round++) {
+      List<Rr> before = records(follower);
+      ZoneEditor.Draft draft = follower.draft(previous.resolve("zones"));
+      for (int stretch = 0; stretch < 3; stretch++) {
+        draft.redo(change(random, 4 << (2 * round)));
+      }
+      assertThat(records(follower).equals(before)).isTrue();
+      draft.adopt();
+      previous = save(follower, Integer.toString(round), previous);
+      assertThat(records(follower).equals(records(tables))).isTrue();
+      assertThat(records(load(previous)).equals(records(tables))).isTrue();
+    }
+    Zone shown = follower.snapshot().get(APEX);
+    List<Rr> before = records(shown);
+    follower.redo(change(random, 10_000));
+    assertThat(records(shown).equals(before)).isTrue();
+  }
+
+  @Test
+  void aCheckpointHasWhatADraftOverwroteThoughNoShardFilledUp() throws IOException {
+    Path first = save(tables, "first", null);
+    var _ = tables.takeChanges();
+    for (int i = 1; i <= 5000; i++) {
+      Name name = Name.of(i + ".earth.");
+      tables.put(APEX, name, List.of(address(name, 2)));
+    }
+    ZoneTables follower = new ZoneTables();
+    ZoneEditor.Draft draft = follower.draft(first.resolve("zones"));
+    draft.redo(tables.takeChanges());
+    draft.adopt();
+    assertThat(records(load(save(follower, "second", first))).equals(records(tables))).isTrue();
+  }
+
+  private byte[] change(Random random, int names) {
+    for (int left = names; left > 0; left--) {
+      Name name = Name.of(random.nextInt(110_000) + ".earth.");
+      int first = random.nextInt(100);
+      tables.put(
+          APEX,
+          name,
+          IntStream.range(0, random.nextInt(40) == 0 ? 60 : random.nextInt(3))
+              .mapToObj(i -> address(name, first + i))
+              .toList());
+    }
+    return tables.takeChanges();
+  }
+
   private static List<Rr> records(ZoneTables from) {
-    Zone zone = from.snapshot().get(APEX);
+    return records(from.snapshot().get(APEX));
+  }
+
+  private static List<Rr> records(Zone zone) {
     List<Rr> all = new ArrayList<>();
     zone.names().forEach(name -> all.addAll(zone.at(name)));
     return all;
