@@ -108,12 +108,10 @@ public final class GatewayProcess {
             CheckpointPolicy.DEFAULT);
     question.speakFor(() -> gateway.cluster().status().identity());
     gateway.heldMisses().waitFor(own.waitForReply());
+    CollectorThreads.hastenQuickCompiler();
+    fencePort.start(gateway.fence());
     gateway.start();
     Thread.ofPlatform().name("question").daemon().start(() -> settle(question, config));
-    SettingsWatch settings =
-        new SettingsWatch(gateway.island(), () -> gateway.cluster().status().voters(), config);
-    var _ =
-        gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
     var _ =
         gateway
             .cluster()
@@ -121,17 +119,20 @@ public final class GatewayProcess {
             .thenApplyAsync(_ -> gateway.island().state().epoch(), gateway.island().state().loop())
             .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
-    CollectorThreads.hastenQuickCompiler();
-    fencePort.start(gateway.fence());
     wire.start(linkLoop, gateway.island().transport()::receive);
     tcp.start(config.tcp().listeners(), gateway.island().transport()::receive);
     tcp.use(config.tcp().neighbours());
     HealthWatch health = new HealthWatch(gateway);
     // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
     ServerSocketChannel httpSocket = ApiServer.listen(own.http());
-    try (var _ =
-            DnsServer.start(
-                own.dns(), own.workers(), own.xdpInterface(), gateway.answerer(), fencePort);
+    DnsServer dns =
+        DnsServer.start(
+            own.dns(), own.workers(), own.xdpInterface(), gateway.answerer(), fencePort);
+    SettingsWatch settings =
+        new SettingsWatch(gateway.island(), () -> gateway.cluster().status().voters(), config);
+    var _ =
+        gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
+    try (dns;
         var tlsPorts = new TlsPorts(gateway, own, fencePort, httpSocket, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",

@@ -22,6 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies one checkpoint from a peer into scratch, several chunks at a time. The raft loop owns it.
@@ -39,6 +41,8 @@ final class CheckpointFetch {
 
   /** Why a fetch ends that ran out of patience. */
   static final String SILENT = "it stopped sending";
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetch.class);
 
   private final Member source;
   private final PeerMessage.Fetch request;
@@ -95,6 +99,10 @@ final class CheckpointFetch {
       fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
     } else {
       silentTicks = 0;
+      LOG.info(
+          "copying the checkpoint at {}, of {} MiB",
+          manifest.mark().position(),
+          manifest.bytes() >> 20);
       inBackground(() -> share(offer.manifest()), () -> advance(offer.manifest()));
     }
   }

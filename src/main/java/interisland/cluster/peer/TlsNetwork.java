@@ -38,6 +38,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
 
   private static final int MAX_CONNECTIONS = 64;
   private static final int MAX_HANDSHAKES = 16;
+  private static final int READ_BYTES = 64 << 10;
   private static final String APART = " apart";
   private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
 
@@ -194,7 +195,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       socket.setSoTimeout(HANDSHAKE_MS);
       socket.setTcpNoDelay(true);
       // Unbuffered, TLS would read each record's header and its body apart.
-      InputStream buffered = new BufferedInputStream(socket.getInputStream());
+      InputStream buffered = new BufferedInputStream(socket.getInputStream(), READ_BYTES);
       SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, buffered, true);
       secure.setEnabledProtocols(new String[] {"TLSv1.3"});
       secure.setNeedClientAuth(true);

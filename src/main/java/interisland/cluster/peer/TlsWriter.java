@@ -12,6 +12,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /**
  * The sending end of a peer connection. Unlike an {@code SSLSocket} it can write without waiting
@@ -31,7 +32,11 @@ final class TlsWriter implements Closeable {
     this.channel = channel;
     engine = tls.createSSLEngine();
     engine.setUseClientMode(true);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    SSLParameters offer = engine.getSSLParameters();
+    offer.setProtocols(new String[] {"TLSv1.3"});
+    // Java would also make a P-256 key, which no peer picks and which slows a start.
+    offer.setNamedGroups(new String[] {"x25519"});
+    engine.setSSLParameters(offer);
     sealed = ByteBuffer.allocate(engine.getSession().getPacketBufferSize()).flip();
     writable = Selector.open();
   }
