@@ -59,7 +59,6 @@ final class UdpWorker {
   private final PendingBatches<Taken> lobby;
   private final Rounds rounds;
   private final QueryProcessor respondent;
-  private final PassRation ration = new PassRation(System.nanoTime());
   private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
 
   /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
@@ -234,15 +233,12 @@ final class UdpWorker {
   private int handOver(DatagramBatch batch, int lookups) {
     List<PassedQuery> passed = new ArrayList<>(lookups);
     int left = lookups;
-    int refused = answerer.fence.passesAll() ? ration.excess(lookups, System.nanoTime()) : 0;
-    while (left > refused && handedOver.tryAcquire()) {
+    while (left > 0 && handedOver.tryAcquire()) {
       int slot = slots[--left];
       passed.add(
           answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, handedOver));
     }
-    if (!passed.isEmpty()) {
-      answerer.fence.pass(passed);
-    }
+    answerer.fence.pass(passed);
     return left;
   }
 
