@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Walks one record's data in wire form, and keeps what it has passed in canonical form. */
 final class DataReader {
@@ -15,8 +16,13 @@ final class DataReader {
   private final byte[] bytes;
   private final int end;
   private final boolean inMessage;
-  private final ByteWriter canonical;
   private int at;
+
+  /** The canonical form up to the last name that had another, or null if none has had. */
+  private @Nullable ByteWriter rewritten;
+
+  /** Where the bytes start that follow that name, and are canonical as they are. */
+  private int unchangedFrom;
 
   DataReader(byte[] data) {
     this(data, 0, data.length, false);
@@ -28,7 +34,7 @@ final class DataReader {
     this.inMessage = inMessage;
     at = from;
     end = to;
-    canonical = new ByteWriter(to - from + 1);
+    unchangedFrom = from;
   }
 
   static void require(boolean sound, String fault) {
@@ -45,8 +51,16 @@ final class DataReader {
     return at;
   }
 
+  /** It may be the very array that is being read. */
   byte[] canonical() {
-    return canonical.toBytes();
+    if (rewritten != null) {
+      rewritten.raw(bytes, unchangedFrom, at - unchangedFrom);
+      unchangedFrom = at;
+      return rewritten.toBytes();
+    }
+    return at - unchangedFrom == bytes.length
+        ? bytes
+        : Arrays.copyOfRange(bytes, unchangedFrom, at);
   }
 
   int u8() {
@@ -73,7 +87,7 @@ final class DataReader {
   /** Returns where the bytes start. */
   private int pass(int length) {
     require(length <= end - at, "it ends too soon");
-    canonical.raw(bytes, at, length);
+
     at += length;
     return at - length;
   }
@@ -111,11 +125,16 @@ final class DataReader {
         next += length + 1;
       }
     }
+    int from = at;
     at = after < 0 ? next : after;
     byte[] wire = name.toBytes();
     Name.foldCase(wire, wire.length);
     System.arraycopy(name.array(), 0, wire, 0, kept.applyAsInt(wire));
-    canonical.raw(wire);
+    if (!Arrays.equals(wire, 0, wire.length, bytes, from, at)) {
+      rewritten = rewritten == null ? new ByteWriter() : rewritten;
+      rewritten.raw(bytes, unchangedFrom, from - unchangedFrom).raw(wire);
+      unchangedFrom = at;
+    }
     return wire;
   }
 }

@@ -1,7 +1,6 @@
 package interisland.zone;
 
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -76,10 +75,10 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
   }
 
   /** Neighbouring shards come far apart, so that a table that is built from them grows evenly. */
-  Iterable<List<Rr>> recordsByShard() {
+  Iterable<RecordBatch> recordsByShard() {
     List<Shard> shards = new ArrayList<>(layout.shards());
     Collections.shuffle(shards, new SplittableRandom(0));
-    return () -> shards.stream().map(this::records).filter(list -> !list.isEmpty()).iterator();
+    return () -> shards.stream().map(this::records).iterator();
   }
 
   /** The memory that it takes. */
@@ -150,10 +149,10 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return names.stream();
   }
 
-  private List<Rr> records(Shard shard) {
-    List<Rr> records = new ArrayList<>();
+  private RecordBatch records(Shard shard) {
+    RecordBatch records = new RecordBatch(apex, shard.capacity());
     try {
-      shard.forEach(version, node -> records.addAll(node.records(node.name(apex))));
+      shard.forEach(version, records::add);
     } finally {
       Reference.reachabilityFence(layout);
     }

@@ -1,5 +1,6 @@
 package interisland.zone;
 
+import interisland.base.codec.ByteStrings;
 import interisland.base.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class SortedKeys {
 
   /** Sorts the list, whose keys must all differ. */
   static SortedKeys of(List<byte[]> keys) {
-    keys.sort(Arrays::compareUnsigned);
+    ByteStrings.sort(keys);
     return root(pages(keys, List.of()));
   }
 

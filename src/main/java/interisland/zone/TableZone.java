@@ -183,7 +183,12 @@ final class TableZone implements Zone {
   }
 
   @Override
-  public Iterable<List<Rr>> recordsInAnyOrder() {
+  public Zone withSoa(Rr other) {
+    return new TableZone(table, summary, info, head, other);
+  }
+
+  @Override
+  public Iterable<RecordBatch> recordsInAnyOrder() {
     return table.recordsByShard();
   }
 

@@ -60,11 +60,14 @@ public interface Zone {
   Iterable<Name> names();
 
   /**
-   * Every record of a whole zone but the SOA, in lists of about 200 KB. It is much quicker than
+   * Every record of a whole zone but the SOA, in batches of about 200 KB. It is much quicker than
    * {@link #names} and {@link #at}. A name's records stay together, in an order of names that may
    * differ from node to node.
    */
-  Iterable<List<Rr>> recordsInAnyOrder();
+  Iterable<RecordBatch> recordsInAnyOrder();
+
+  /** This whole zone under another SOA, to be installed as if a builder had finished it. */
+  Zone withSoa(Rr soa);
 
   /** How many names {@link #names} gives. */
   long size();

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
@@ -28,6 +32,29 @@ class WholeZoneReadingTest {
   private final ZoneTables tables = new ZoneTables();
 
   @Test
+  void aZoneAtAnotherSerialHasTheDigestOfOneThatWasBuiltSo() {
+    Ledger.Copy renewed = Ledger.Copy.of(install(SIGNED)).withSerial(9);
+    Zone installed = install(renewed.built());
+    assertThat(Serials.of(installed.soa())).isEqualTo(9);
+    assertThat(installed.size()).isEqualTo(SIGNED.size());
+    assertThat(installed.signing().firstExpiry()).isEqualTo(SIGNED.signing().firstExpiry());
+    assertThat(renewed.digest())
+        .isEqualTo(Ledger.Copy.of(installed).digest())
+        .isNotEqualTo(Ledger.Copy.of(SIGNED).digest());
+  }
+
+  @Test
+  void bothEncodingsGiveTheZoneBack() {
+    for (Iterator<byte[]> parts :
+        List.of(CopyCodec.encode(SIGNED), CopyCodec.encodeQuickly(SIGNED))) {
+      ZoneBuilder builder = new ZoneBuilder(APEX);
+      parts.forEachRemaining(part -> CopyCodec.decode(part, builder::add));
+      assertThat(Ledger.Copy.of(builder.finish()).digest())
+          .isEqualTo(Ledger.Copy.of(SIGNED).digest());
+    }
+  }
+
+  @Test
   void everyRecordOfOneVersionComesOnce() {
     Zone before = install(SIGNED);
     Name added = Name.of("new.earth.");
@@ -37,7 +64,7 @@ class WholeZoneReadingTest {
       List<Rr> expected = new ArrayList<>();
       version.names().forEach(name -> expected.addAll(version.at(name)));
       List<Rr> found = new ArrayList<>();
-      version.recordsInAnyOrder().forEach(found::addAll);
+      version.recordsInAnyOrder().forEach(batch -> found.addAll(batch.toList()));
       assertThat(version.recordsInAnyOrder()).hasSizeGreaterThan(1);
       assertThat(found.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
     }
@@ -47,7 +74,7 @@ class WholeZoneReadingTest {
   void aZoneThatWasBuiltForReadingGetsItsIndexIfItIsInstalled() {
     ZoneBuilder builder = new ZoneBuilder(APEX);
     builder.add(SIGNED.soa());
-    SIGNED.recordsInAnyOrder().forEach(records -> records.forEach(builder::add));
+    SIGNED.recordsInAnyOrder().forEach(records -> records.toList().forEach(builder::add));
     Zone copy = builder.finishForReading();
     assertThat(copy.signing()).isNull();
     assertThat(copy.size()).isEqualTo(SIGNED.size());

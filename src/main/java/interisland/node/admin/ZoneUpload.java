@@ -18,7 +18,8 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 
 /**
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
@@ -30,28 +31,48 @@ public final class ZoneUpload {
   /** About 10 GB of records. */
   static final int MAX_PARTS = 10_000;
 
+  private static final int USUAL_PART_BYTES = MAX_PART_BYTES / 2;
+
+  /** Gives a zone's records. If it throws, the body has no end, and a node refuses it. */
+  public interface Source {
+    void forEach(Consumer<Rr> records);
+
+    static Source of(Zone zone) {
+      return records -> {
+        records.accept(requireNonNull(zone.soa()));
+        zone.recordsInAnyOrder().forEach(batch -> batch.toList().forEach(records));
+      };
+    }
+  }
+
   private ZoneUpload() {}
 
   /** Writes parts of whole records, each after its length, and then a zero. */
-  public static void write(Zone zone, OutputStream body) throws IOException {
+  public static void write(Source records, OutputStream body) throws IOException {
     DataOutputStream out = new DataOutputStream(body);
     ByteWriter part = new ByteWriter();
-    requireNonNull(zone.soa()).write(part);
-    for (List<Rr> records : zone.recordsInAnyOrder()) {
-      for (Rr record : records) {
-        if (part.size() > MAX_PART_BYTES / 2) {
-          flush(part, out);
-        }
-        record.write(part);
-      }
+    try {
+      records.forEach(
+          record -> {
+            if (part.size() > USUAL_PART_BYTES) {
+              flush(part, out);
+            }
+            record.write(part);
+          });
+      flush(part, out);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
-    flush(part, out);
     out.writeInt(0);
   }
 
-  private static void flush(ByteWriter part, DataOutputStream out) throws IOException {
-    out.writeInt(part.size());
-    out.write(part.toBytes());
+  private static void flush(ByteWriter part, DataOutputStream out) {
+    try {
+      out.writeInt(part.size());
+      out.write(part.array(), 0, part.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     part.clear();
   }
 

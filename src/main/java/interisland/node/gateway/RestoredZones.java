@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
-import interisland.cluster.state.ZoneAudit;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.node.gateway.Restoration.Renewed;
@@ -13,11 +12,10 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
-import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -82,24 +80,22 @@ final class RestoredZones {
    */
   private static void beginHistory(Island made, Zone zone, int serial, ZoneInfo info) {
     long epoch = made.state().epoch();
-    Zone built = withSerial(zone, serial);
-    if (ZoneAudit.fits(zone)) {
-      made.ledger().create(built, info, epoch);
-    } else {
-      byte[] digest = zone.head().digest();
-      made.ledger()
-          .install(new Ledger.Copy(built, digest), info, new Head(epoch, 0, new byte[0], digest));
+    Ledger.Copy held = Ledger.Copy.of(zone);
+    Ledger.Copy renewed = held.withSerial(serial);
+    boolean sound = Arrays.equals(held.digest(), zone.head().digest());
+    byte[] digest = sound ? renewed.digest() : zone.head().digest();
+    made.ledger()
+        .install(
+            new Ledger.Copy(renewed.built(), digest),
+            info,
+            new Head(epoch, 0, new byte[0], digest));
+    if (!sound) {
       made.state().zones().setUnsound(zone.apex(), true);
     }
   }
 
   static Zone withSerial(Zone zone, int serial) {
-    ZoneEditor.Builder builder = new ZoneBuilder(zone.apex());
-    builder.add(Serials.with(requireNonNull(zone.soa()), serial));
-    for (Name owner : zone.names()) {
-      zone.at(owner).forEach(builder::add);
-    }
-    return builder.finish();
+    return zone.withSoa(Serials.with(requireNonNull(zone.soa()), serial));
   }
 
   /** The island's own whole zones, in order. */

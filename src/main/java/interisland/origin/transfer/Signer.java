@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +42,7 @@ final class Signer {
   private final @Nullable TSIG tsig;
   private TSIGRecord last;
   private boolean first = true;
+  private @Nullable Mac chainMac;
 
   /** NOERROR, FORMERR, or the TSIG error that goes with NOTAUTH. */
   final int error;
@@ -99,13 +101,42 @@ final class Signer {
     variables.u16((int) (time >>> Integer.SIZE)).u32((int) time);
     variables.u16((int) last.getFudge().toSeconds()).u16(last.getError());
     variables.u16(other.length).raw(other);
+    Mac mac = newMac(with);
+    mac.update(header);
+    mac.update(bytes, Header.LENGTH, signedBytes - Header.LENGTH);
+    return mac.doFinal(variables.finish());
+  }
+
+  /** As in RFC 8945, 5.3.1. dnsjava would set the key up again for each message of a transfer. */
+  private TSIGRecord chained(TsigKey with, byte[] reply) {
+    chainMac = chainMac == null ? newMac(with) : chainMac;
+    Instant now = clock.instant();
+    long time = now.getEpochSecond();
+    byte[] before = last.getSignature();
+    chainMac.update(
+        new ByteWriter().u16(before.length).raw(before).u16(last.getOriginalID()).finish());
+    chainMac.update(reply, Short.BYTES, reply.length - Short.BYTES);
+    ByteWriter timers = new ByteWriter().u16((int) (time >>> Integer.SIZE)).u32((int) time);
+    byte[] mac = chainMac.doFinal(timers.u16((int) last.getFudge().toSeconds()).finish());
+    return new TSIGRecord(
+        last.getName(),
+        DClass.ANY,
+        0,
+        last.getAlgorithm(),
+        now,
+        last.getFudge(),
+        mac,
+        last.getOriginalID(),
+        error,
+        null);
+  }
+
+  private Mac newMac(TsigKey with) {
     try {
       SecretKeySpec secret = secret(with);
       Mac mac = Mac.getInstance(secret.getAlgorithm());
       mac.init(secret);
-      mac.update(header);
-      mac.update(bytes, Header.LENGTH, signedBytes - Header.LENGTH);
-      return mac.doFinal(variables.finish());
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
@@ -138,26 +169,30 @@ final class Signer {
     if (error == Rcode.FORMERR) {
       return reply;
     }
-    // Signing writes the request's original ID, which a forwarder may have changed, into its input.
-    last =
-        tsig != null
-            ? tsig.generate(request, reply.clone(), error, last, first)
-            : new TSIGRecord(
-                last.getName(),
-                DClass.ANY,
-                0,
-                last.getAlgorithm(),
-                clock.instant(),
-                TSIG.FUDGE,
-                new byte[0],
-                request.getHeader().getID(),
-                error,
-                null);
+    last = next(reply);
     first = false;
     byte[] record = last.toWire(Section.ADDITIONAL);
     ByteBuffer signed = ByteBuffer.allocate(reply.length + record.length).put(reply).put(record);
     return signed
         .putShort(ADDITIONAL_COUNT, (short) (signed.getShort(ADDITIONAL_COUNT) + 1))
         .array();
+  }
+
+  private TSIGRecord next(byte[] reply) {
+    if (key == null || tsig == null) {
+      return new TSIGRecord(
+          last.getName(),
+          DClass.ANY,
+          0,
+          last.getAlgorithm(),
+          clock.instant(),
+          TSIG.FUDGE,
+          new byte[0],
+          request.getHeader().getID(),
+          error,
+          null);
+    }
+    // dnsjava writes the request's original ID, which a forwarder may have changed, into its input.
+    return first ? tsig.generate(request, reply.clone(), error, last, true) : chained(key, reply);
   }
 }

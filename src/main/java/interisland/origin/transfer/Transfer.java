@@ -2,13 +2,12 @@ package interisland.origin.transfer;
 
 import interisland.dns.Rr;
 import interisland.dns.access.Right;
-import java.util.Iterator;
+import interisland.zone.RecordBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One AXFR or IXFR under way. It makes a message only when the last has left, so a slow client
@@ -19,7 +18,42 @@ final class Transfer {
   /** Gives the records between the opening and the closing SOA, in pieces; empty at the end. */
   @FunctionalInterface
   interface Source {
-    CompletableFuture<Optional<Iterator<Rr>>> next();
+    CompletableFuture<Optional<Piece>> next();
+  }
+
+  /** Some of a transfer's records. */
+  @FunctionalInterface
+  interface Piece {
+    /** Adds the records that are left. False if the message filled up first. */
+    boolean addTo(TransferPacker packer);
+
+    static Piece of(List<Rr> records) {
+      return new Piece() {
+        private int added;
+
+        @Override
+        public boolean addTo(TransferPacker packer) {
+          while (added < records.size() && packer.add(records.get(added))) {
+            added++;
+          }
+          return added == records.size();
+        }
+      };
+    }
+
+    static Piece of(RecordBatch batch) {
+      return new Piece() {
+        private boolean more = batch.next();
+
+        @Override
+        public boolean addTo(TransferPacker packer) {
+          while (more && packer.add(batch)) {
+            more = batch.next();
+          }
+          return !more;
+        }
+      };
+    }
   }
 
   private final KeyedRequest request;
@@ -28,11 +62,8 @@ final class Transfer {
   private final Executor background;
   private final TransferPacker packer;
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
-  private Iterator<Rr> piece;
+  private Piece piece;
   private boolean lastPiece;
-
-  /** The record that did not fit the last message. */
-  private @Nullable Rr carried;
 
   Transfer(KeyedRequest request, Rr soa, Source source, Executor background) {
     this.request = request;
@@ -40,7 +71,7 @@ final class Transfer {
     this.source = source;
     this.background = background;
     this.packer = new TransferPacker(request);
-    this.piece = List.of(soa).iterator();
+    this.piece = Piece.of(List.of(soa));
   }
 
   CompletableFuture<?> start() {
@@ -51,13 +82,9 @@ final class Transfer {
   private void proceed() {
     // The key may have been revoked since the last message.
     request.require(Right.TRANSFER);
-    while (carried != null || piece.hasNext()) {
-      carried = carried == null ? piece.next() : carried;
-      if (!packer.add(carried)) {
-        after(request.send(packer.take()), _ -> proceed());
-        return;
-      }
-      carried = null;
+    if (!piece.addTo(packer)) {
+      after(request.send(packer.take()), _ -> proceed());
+      return;
     }
     if (lastPiece) {
       after(request.send(packer.take()), _ -> done.complete(true));
@@ -67,7 +94,7 @@ final class Transfer {
         source.next(),
         next -> {
           lastPiece = next.isEmpty();
-          piece = next.orElseGet(() -> List.of(soa).iterator());
+          piece = next.orElseGet(() -> Piece.of(List.of(soa)));
           proceed();
         });
   }

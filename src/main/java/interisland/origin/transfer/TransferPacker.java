@@ -1,12 +1,14 @@
 package interisland.origin.transfer;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import java.nio.ByteBuffer;
+import interisland.dns.Wire;
+import interisland.zone.RecordBatch;
+import interisland.zone.Records;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Header;
@@ -25,56 +27,88 @@ final class TransferPacker {
   private static final int ANSWER_COUNT = 6;
   private static final int FIXED_BYTES = 10;
 
+  private final Name apex;
   private final int apexBytes;
   private final int start;
   private final byte[] opt;
-  private final ByteBuffer out =
-      ByteBuffer.allocate(KeyedRequest.TCP_BYTES - Signer.MAX_RECORD_BYTES);
+  private final byte[] out = new byte[KeyedRequest.TCP_BYTES - Signer.MAX_RECORD_BYTES];
+  private int size;
   private int records;
-  private @Nullable Name lastOwner;
   private int lastOwnerAt;
+
+  /** The length of the last owner without the apex, or -1 if the message has no record yet. */
+  private int lastLabelBytes = -1;
 
   TransferPacker(KeyedRequest request) {
     Message empty = request.newReply(Rcode.NOERROR, List.of());
     empty.getHeader().setFlag(Flags.AA);
     byte[] frame = empty.toWire();
-    apexBytes = request.apex().length();
+    apex = request.apex();
+    apexBytes = apex.length();
     start = Header.LENGTH + apexBytes + 2 * Short.BYTES;
     opt = Arrays.copyOfRange(frame, start, frame.length);
-    out.put(frame, 0, start);
+    System.arraycopy(frame, 0, out, 0, start);
+    size = start;
   }
 
   /** Adds a record of the zone, unless the message must be taken first. */
   boolean add(Rr record) {
-    int end = out.position() + record.owner().length() + 2 + FIXED_BYTES + record.data().length;
+    byte[] owner = record.owner().wire();
+    return add(owner, 0, owner.length - apexBytes, Records.pack(List.of(record)), 0);
+  }
+
+  /** The same for a batch's present record. */
+  boolean add(RecordBatch batch) {
+    return add(batch.bytes(), batch.labelsFrom(), batch.labelsTo(), batch.bytes(), batch.record());
+  }
+
+  /** The owner is given without the apex. */
+  private boolean add(byte[] owner, int from, int to, byte[] packed, int record) {
+    int dataBytes = Records.dataLength(packed, record);
+    int end = size + to - from + apexBytes + Short.BYTES + FIXED_BYTES + dataBytes;
     if (records > 0 && end > USUAL_BYTES) {
       return false;
     }
-    if (end + opt.length > out.capacity()) {
+    if (end + opt.length > out.length) {
+      Name name =
+          Name.adopt(new ByteWriter().raw(owner, from, to - from).raw(apex.wire()).finish());
       throw new Refusal(
-          Refusal.Reason.CONFLICT, "a record at " + record.owner() + " is too large to transfer");
+          Refusal.Reason.CONFLICT, "a record at " + name + " is too large to transfer");
     }
-    if (record.owner().equals(lastOwner)) {
-      out.putShort((short) (POINTER | lastOwnerAt));
-    } else {
-      int labelBytes = record.owner().length() - apexBytes;
-      lastOwner = record.owner();
-      lastOwnerAt = labelBytes == 0 ? Header.LENGTH : out.position();
-      out.put(record.owner().wire(), 0, labelBytes).putShort((short) (POINTER | Header.LENGTH));
-    }
-    out.putShort((short) record.type()).putShort((short) DClass.IN).putInt(record.ttl());
-    out.putShort((short) record.data().length).put(record.data());
+    int at = putOwner(owner, from, to - from);
+    Wire.putU16(out, at, Records.type(packed, record));
+    Wire.putU16(out, at + 2, DClass.IN);
+    Wire.putU32(out, at + 4, Records.ttl(packed, record));
+    Wire.putU16(out, at + 8, dataBytes);
+    System.arraycopy(packed, record + Records.HEADER_BYTES, out, at + FIXED_BYTES, dataBytes);
+    size = at + FIXED_BYTES + dataBytes;
     records++;
     return true;
   }
 
+  /** Writes the next record's owner, and returns where it ends. */
+  private int putOwner(byte[] owner, int from, int labelBytes) {
+    if (labelBytes == lastLabelBytes
+        && Arrays.equals(
+            out, lastOwnerAt, lastOwnerAt + labelBytes, owner, from, from + labelBytes)) {
+      Wire.putU16(out, size, POINTER | lastOwnerAt);
+      return size + Short.BYTES;
+    }
+    lastLabelBytes = labelBytes;
+    lastOwnerAt = labelBytes == 0 ? Header.LENGTH : size;
+    System.arraycopy(owner, from, out, size, labelBytes);
+    Wire.putU16(out, size + labelBytes, POINTER | Header.LENGTH);
+    return size + labelBytes + Short.BYTES;
+  }
+
   /** Gives the message so far, and starts the next. */
   byte[] take() {
-    out.putShort(ANSWER_COUNT, (short) records).put(opt);
-    byte[] message = Arrays.copyOf(out.array(), out.position());
-    out.position(start);
+    Wire.putU16(out, ANSWER_COUNT, records);
+    System.arraycopy(opt, 0, out, size, opt.length);
+    byte[] message = Arrays.copyOf(out, size + opt.length);
+    size = start;
     records = 0;
-    lastOwner = null;
+    lastLabelBytes = -1;
     return message;
   }
 }

@@ -10,6 +10,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.RecordBatch;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
@@ -155,10 +156,10 @@ public final class Transfers {
   }
 
   private static Transfer.Source everything(Zone zone) {
-    Iterator<List<Rr>> pieces = zone.recordsInAnyOrder().iterator();
+    Iterator<RecordBatch> pieces = zone.recordsInAnyOrder().iterator();
     return () ->
         CompletableFuture.completedFuture(
-            pieces.hasNext() ? Optional.of(pieces.next().iterator()) : Optional.empty());
+            pieces.hasNext() ? Optional.of(Transfer.Piece.of(pieces.next())) : Optional.empty());
   }
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
@@ -206,7 +207,7 @@ public final class Transfers {
     }
 
     @Override
-    public CompletableFuture<Optional<Iterator<Rr>>> next() {
+    public CompletableFuture<Optional<Transfer.Piece>> next() {
       if (reached == zone.head().sequence()) {
         return CompletableFuture.supplyAsync(this::end, stateLoop);
       }
@@ -232,7 +233,7 @@ public final class Transfers {
     }
 
     /** The closing SOA makes the client commit, so it goes only if the history stayed the same. */
-    private Optional<Iterator<Rr>> end() {
+    private Optional<Transfer.Piece> end() {
       require(isInHistory(zone));
       return Optional.empty();
     }
@@ -244,7 +245,7 @@ public final class Transfers {
       }
     }
 
-    private Optional<Iterator<Rr>> records(Step step, Delta piece) {
+    private Optional<Transfer.Piece> records(Step step, Delta piece) {
       piecesRead++;
       List<Rr> records =
           new ArrayList<>(piecesRead <= step.pieces() ? piece.deletes() : piece.adds());
@@ -254,14 +255,14 @@ public final class Transfers {
         large = null;
         reached = step.sequence();
       }
-      return Optional.of(records.iterator());
+      return Optional.of(Transfer.Piece.of(records));
     }
 
-    private Optional<Iterator<Rr>> records(List<Step> steps) {
+    private Optional<Transfer.Piece> records(List<Step> steps) {
       if (steps.getFirst().pieces() > 0) {
         large = steps.getFirst();
         piecesRead = 0;
-        return Optional.of(List.of(large.soaBefore()).iterator());
+        return Optional.of(Transfer.Piece.of(List.of(large.soaBefore())));
       }
       List<Rr> records = new ArrayList<>();
       for (Step step : steps) {
@@ -274,7 +275,7 @@ public final class Transfers {
           reached = step.sequence();
         }
       }
-      return Optional.of(records.iterator());
+      return Optional.of(Transfer.Piece.of(records));
     }
   }
 }

@@ -1,12 +1,16 @@
 package interisland.tools.cli;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+
 import interisland.dns.Name;
 import interisland.node.admin.ZoneUpload;
 import interisland.serve.http.Call;
+import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
-import interisland.zone.Zone;
 import interisland.zone.file.Base;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.file.ZoneMarks;
 import interisland.zone.file.ZoneText;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -18,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,23 +62,63 @@ final class ZoneCommands {
 
     private boolean large;
 
-    ZoneText readFile() throws IOException {
+    /** A mark came after the SOA, so the call was begun with the wrong parameters. */
+    private static final class LateMark extends RuntimeException {}
+
+    /** The function gives the call's parameters, as names and values in turn. */
+    JsonNode sendFile(String call, Function<ZoneMarks, List<@Nullable Object>> query)
+        throws IOException {
       var _ = target.authorized();
       large = Files.size(file) > LARGE_FILE_BYTES;
-      step("[1/3] reading " + file);
-      return ZoneFiles.readToSend(file, origin, text -> output.note("warning: " + text));
+      if (large) {
+        try {
+          return sendWhileReading(call, query);
+        } catch (LateMark _) {
+          step("sending it again, as a comment after its SOA has a mark");
+        }
+      }
+      ZoneText text = ZoneFiles.readToSend(file, origin, this::warn);
+      ZoneMarks marks = new ZoneMarks(text.hidden(), text.base());
+      return sendRecords(
+          call, text.zone().apex(), ZoneUpload.Source.of(text.zone()), query.apply(marks));
     }
 
-    JsonNode sendZone(Zone zone, String call, @Nullable Object... query) throws IOException {
-      step("[2/3] sending %,d names".formatted(zone.size()));
+    /** The node checks the zone. It is built here only to find the line of a fault. */
+    private JsonNode sendWhileReading(
+        String call, Function<ZoneMarks, List<@Nullable Object>> query) throws IOException {
+      ZoneFiles.Opening opening = ZoneFiles.opening(file, origin);
+      ZoneUpload.Source source =
+          records -> {
+            if (!ZoneFiles.forEachRecord(file, origin, this::warn, records)
+                .equals(opening.marks())) {
+              throw new LateMark();
+            }
+          };
+      try {
+        return sendRecords(call, opening.apex(), source, query.apply(opening.marks()));
+      } catch (ApiException refused) {
+        if (refused.status() == HTTP_BAD_REQUEST || refused.status() == HTTP_ENTITY_TOO_LARGE) {
+          var _ = ZoneFiles.readToSend(file, origin, _ -> {});
+        }
+        throw refused;
+      }
+    }
+
+    private JsonNode sendRecords(
+        String call, Name apex, ZoneUpload.Source source, List<@Nullable Object> query)
+        throws IOException {
+      step("[1/2] sending " + file);
       return upload(
           out -> {
-            ZoneUpload.write(zone, out);
-            step("[3/3] waiting for the island");
+            ZoneUpload.write(source, out);
+            step("[2/2] waiting for the island");
           },
           call,
-          Stream.concat(Stream.of("zone", zone.apex(), "format", "records"), Arrays.stream(query))
-              .toArray());
+          Stream.concat(Stream.of("zone", apex, "format", "records"), query.stream()).toArray());
+    }
+
+    private void warn(String text) {
+      output.note("warning: " + text);
     }
 
     private void step(String text) {
@@ -107,22 +152,22 @@ final class ZoneCommands {
 
     @Override
     JsonNode send() throws IOException {
-      ZoneText text = readFile();
-      return sendZone(
-          text.zone(),
+      return sendFile(
           "zones/add",
-          "stale_after_s",
-          bound,
-          "keep_serial",
-          keepSerial,
-          "local",
-          local ? true : null,
-          "force",
-          force ? true : null,
-          "hide",
-          text.hidden() ? true : null,
-          "base",
-          text.base());
+          marks ->
+              Arrays.asList(
+                  "stale_after_s",
+                  bound,
+                  "keep_serial",
+                  keepSerial,
+                  "local",
+                  local ? true : null,
+                  "force",
+                  force ? true : null,
+                  "hide",
+                  marks.hidden() ? true : null,
+                  "base",
+                  marks.base()));
     }
 
     @Override
@@ -156,18 +201,19 @@ final class ZoneCommands {
 
     @Override
     JsonNode send() throws IOException {
-      ZoneText text = readFile();
-      return sendZone(
-          text.zone(),
+      Base given = base == null ? null : Base.parse(base);
+      return sendFile(
           "zones/load",
-          "dry_run",
-          dryRun,
-          "force",
-          force,
-          "hidden",
-          text.hidden() ? true : null,
-          "base",
-          base == null ? text.base() : Base.parse(base));
+          marks ->
+              Arrays.asList(
+                  "dry_run",
+                  dryRun,
+                  "force",
+                  force,
+                  "hidden",
+                  marks.hidden() ? true : null,
+                  "base",
+                  given == null ? marks.base() : given));
     }
 
     @Override

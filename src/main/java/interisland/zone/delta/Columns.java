@@ -52,6 +52,14 @@ final class Columns {
     return PackedColumns.pack(fields(), Columns::compress, false);
   }
 
+  /** As {@link #pack}, at one level of zstd's. */
+  byte[] packAt(int level) {
+    return PackedColumns.pack(
+        fields(),
+        (_, plain) -> plain.length < WORTH_COMPRESSING ? plain : Compression.compress(plain, level),
+        false);
+  }
+
   /** Packs transactions in as few bytes as it can. */
   byte[] packTightly() {
     return PackedColumns.pack(fields(), Columns::compress, true);

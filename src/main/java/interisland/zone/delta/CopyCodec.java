@@ -3,29 +3,46 @@ package interisland.zone.delta;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteStrings;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Namesakes;
+import interisland.zone.RecordBatch;
 import interisland.zone.Records;
 import interisland.zone.Zone;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
+import org.xbill.DNS.Type;
 
 /**
- * A whole zone for the link, in parts that each decode alone. A part is a script that adds names,
- * in tree order, to an empty zone. Any thread may call.
+ * A whole zone for the link, in parts that each decode alone. A part is a script that adds names to
+ * an empty zone. Any thread may call.
  */
 public final class CopyCodec {
   /** Record bytes a part. With its counts and one record more, it stays under a million. */
   private static final int PART_BYTES = 800_000;
 
   private static final int RECORD_OVERHEAD = 16;
+
+  /**
+   * Signatures do not shrink, so a part ends at this many bytes of them. It then fits one entry of
+   * the log, and a longer command would be stored once more on its way.
+   */
+  private static final int SIGNATURE_BYTES = 200_000;
+
+  /** The same for a part that is packed quickly, and so less tightly. */
+  private static final int QUICK_PART_BYTES = 400_000;
+
+  private static final int QUICK_LEVEL = 1;
+
+  /** Where signatures are most of a part, a longer search of the rest gains almost nothing. */
+  private static final int SIGNED_LEVEL = 5;
 
   private record Empty(Rr soa) implements Held {
     private static final Namesakes NONE = new Namesakes();
@@ -40,48 +57,91 @@ public final class CopyCodec {
 
   /** At least one part. Equal zones give equal parts. It sorts the names first, on the heap. */
   public static Iterator<byte[]> encode(Zone zone) {
-    Rr soa = requireNonNull(zone.soa());
     List<byte[]> keys = new ArrayList<>();
-    zone.names().forEach(name -> keys.add(name.treeKey()));
-    keys.sort(Arrays::compareUnsigned);
-    return new Iterator<>() {
-      private int nextKey;
-      private List<Rr> rest = List.of();
-      private boolean started;
-
-      @Override
-      public boolean hasNext() {
-        return !started || nextKey < keys.size() || !rest.isEmpty();
+    for (RecordBatch batch : zone.recordsInAnyOrder()) {
+      while (batch.nextName()) {
+        keys.add(batch.owner().treeKey());
       }
+    }
+    ByteStrings.sort(keys);
+    Iterator<List<Rr>> names = keys.stream().map(key -> zone.at(Name.fromTreeKey(key))).iterator();
+    return new Parts(requireNonNull(zone.soa()), names, false);
+  }
 
-      @Override
-      public byte[] next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        started = true;
-        List<Edit> edits = new ArrayList<>();
-        for (int bytes = 0; bytes < PART_BYTES && hasNext(); ) {
-          if (rest.isEmpty()) {
-            rest = zone.at(Name.fromTreeKey(keys.get(nextKey++)));
-          }
-          Name owner = rest.getFirst().owner();
-          bytes += owner.length();
-          int taken = 0;
-          do {
-            bytes += rest.get(taken++).data().length + RECORD_OVERHEAD;
-          } while (taken < rest.size() && bytes < PART_BYTES);
-          edits.add(new Edit(owner, List.of(), List.of(), rest.subList(0, taken)));
-          rest = rest.subList(taken, rest.size());
-        }
-        ScriptWriter writer = new ScriptWriter();
-        var _ = writer.load(soa, edits);
-        writer.write(before(soa));
-        ByteWriter part = new ByteWriter();
-        soa.write(part);
-        return part.raw(writer.columns().pack()).toBytes();
+  /**
+   * As {@link #encode}, for an island's own log, where time counts for more than size. The names
+   * come in any order, so equal zones may give different parts.
+   */
+  public static Iterator<byte[]> encodeQuickly(Zone zone) {
+    Iterator<List<Rr>> batches =
+        StreamSupport.stream(zone.recordsInAnyOrder().spliterator(), false)
+            .map(RecordBatch::toList)
+            .filter(records -> !records.isEmpty())
+            .iterator();
+    return new Parts(requireNonNull(zone.soa()), batches, true);
+  }
+
+  /** Cuts lists of records, none of them empty, into parts. */
+  private static final class Parts implements Iterator<byte[]> {
+    private final Rr soa;
+    private final Iterator<List<Rr>> lists;
+    private final boolean quickly;
+    private List<Rr> list = List.of();
+    private int taken;
+    private boolean started;
+
+    Parts(Rr soa, Iterator<List<Rr>> lists, boolean quickly) {
+      this.soa = soa;
+      this.lists = lists;
+      this.quickly = quickly;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return !started || taken < list.size() || lists.hasNext();
+    }
+
+    @Override
+    public byte[] next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
       }
-    };
+      started = true;
+      List<Edit> edits = new ArrayList<>();
+      int room = quickly ? QUICK_PART_BYTES : PART_BYTES;
+      int signatureBytes = 0;
+      while (room > 0 && signatureBytes < SIGNATURE_BYTES && hasNext()) {
+        Rr record = nextRecord();
+        if (edits.isEmpty() || !edits.getLast().owner().equals(record.owner())) {
+          edits.add(new Edit(record.owner(), List.of(), List.of(), new ArrayList<>()));
+          room -= record.owner().length();
+        }
+        edits.getLast().adds().add(record);
+        room -= record.data().length + RECORD_OVERHEAD;
+        signatureBytes += record.type() == Type.RRSIG ? record.data().length : 0;
+      }
+      ScriptWriter writer = new ScriptWriter();
+      var _ = writer.load(soa, edits);
+      writer.write(before(soa));
+      ByteWriter part = new ByteWriter();
+      soa.write(part);
+      return part.raw(pack(writer.columns(), signatureBytes >= SIGNATURE_BYTES)).finish();
+    }
+
+    private Rr nextRecord() {
+      if (taken == list.size()) {
+        list = lists.next();
+        taken = 0;
+      }
+      return list.get(taken++);
+    }
+
+    private byte[] pack(Columns columns, boolean signed) {
+      if (quickly) {
+        return columns.packAt(QUICK_LEVEL);
+      }
+      return signed ? columns.packAt(SIGNED_LEVEL) : columns.pack();
+    }
   }
 
   /** Gives the zone's SOA, then the part's records. */

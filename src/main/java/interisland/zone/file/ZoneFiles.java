@@ -61,12 +61,26 @@ public final class ZoneFiles {
       Function<ZoneBuilder, Zone> finish) {
     ZoneText text =
         build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings, finish);
-    Zone zone = text.zone();
-    if (origin != null && !zone.apex().equals(origin)) {
-      throw new Refusal(
-          Refusal.Reason.INVALID, file + ": holds the zone " + zone.apex() + ", not " + origin);
-    }
+    requireApex(file, text.zone().apex(), origin);
     return text;
+  }
+
+  private static void requireApex(Path file, Name apex, @Nullable Name origin) {
+    if (origin != null && !apex.equals(origin)) {
+      throw Refusal.invalid(file + ": holds the zone " + apex + ", not " + origin);
+    }
+  }
+
+  /**
+   * Gives the records of a file's zone as they are written, and builds nothing. So it finds faults
+   * of the text, but does not check the zone's rules.
+   */
+  public static ZoneMarks forEachRecord(
+      Path file, @Nullable Name origin, Consumer<String> warnings, Consumer<Rr> records) {
+    Collector collector = new Collector(_ -> records);
+    new ZoneReader(collector, origin).read(file);
+    collector.strays.warning().ifPresent(warnings);
+    return collector.marks();
   }
 
   /**
@@ -91,23 +105,24 @@ public final class ZoneFiles {
 
   /** The zone that a file holds. It is read only as far as its SOA record. */
   public static Name apexOf(Path file) {
-    final class Found extends RuntimeException {
-      final transient Name apex;
+    return opening(file, null).apex();
+  }
 
-      Found(Name apex) {
-        this.apex = apex;
-      }
-    }
-    ZoneReader.Sink untilSoa =
-        (record, _, _) -> {
-          if (record.type() == Type.SOA) {
-            throw new Found(record.owner());
-          }
-        };
+  /** What a file says up to its SOA record. An export has all its marks there. */
+  public record Opening(Name apex, ZoneMarks marks) {}
+
+  public static Opening opening(Path file, @Nullable Name origin) {
+    final class Found extends RuntimeException {}
+    Collector untilSoa =
+        new Collector(
+            _ -> {
+              throw new Found();
+            });
     try {
-      new ZoneReader(untilSoa, null).read(file);
-    } catch (Found found) {
-      return found.apex;
+      new ZoneReader(untilSoa, origin).read(file);
+    } catch (Found _) {
+      requireApex(file, untilSoa.apex, origin);
+      return new Opening(untilSoa.apex, untilSoa.marks());
     }
     throw noSoa(file.toString());
   }
@@ -170,9 +185,16 @@ public final class ZoneFiles {
       Consumer<ZoneReader.Sink> reading,
       Consumer<String> warnings,
       Function<ZoneBuilder, Zone> finish) {
-    Collector collector = new Collector();
+    AtomicReference<@Nullable ZoneBuilder> begun = new AtomicReference<>();
+    Collector collector =
+        new Collector(
+            apex -> {
+              ZoneBuilder fresh = ZoneBuilder.admitting(apex);
+              begun.set(fresh);
+              return fresh::add;
+            });
     reading.accept(collector);
-    ZoneBuilder builder = collector.builder;
+    ZoneBuilder builder = begun.get();
     if (builder == null) {
       throw noSoa(label);
     }
@@ -200,9 +222,19 @@ public final class ZoneFiles {
     private final List<Runnable> early = new ArrayList<>();
     private Name apex = Name.ROOT;
     final Strays strays = new Strays();
-    @Nullable ZoneBuilder builder;
+    private final Function<Name, Consumer<Rr>> opener;
+    private @Nullable Consumer<Rr> records;
     boolean hidden;
     @Nullable Base base;
+
+    /** The function hears of the apex, and gives what is to take the zone's records. */
+    Collector(Function<Name, Consumer<Rr>> opener) {
+      this.opener = opener;
+    }
+
+    ZoneMarks marks() {
+      return new ZoneMarks(hidden, base);
+    }
 
     @Override
     public void base(Base named, String file) {
@@ -221,15 +253,15 @@ public final class ZoneFiles {
 
     @Override
     public void accept(Rr record, String file, int line) {
-      if (builder == null && record.type() == Type.SOA) {
+      if (records == null && record.type() == Type.SOA) {
         apex = record.owner();
-        builder = ZoneBuilder.admitting(apex);
+        records = opener.apply(apex);
         early.forEach(Runnable::run);
       }
-      if (builder == null) {
+      if (records == null) {
         early.add(() -> accept(record, file, line));
       } else if (record.owner().isWithin(apex)) {
-        builder.add(record);
+        records.accept(record);
       } else {
         strays.add(file + ":" + line, record, apex);
       }

@@ -34,7 +34,7 @@ final class ZoneReader {
 
   private static final Pattern RANGE = Pattern.compile("(\\d{1,10})-(\\d{1,10})(?:/(\\d{1,10}))?");
 
-  /** Takes each record with its place. */
+  /** Takes each record with its place. It hears of marks before an SOA, and again at the end. */
   interface Sink {
     void accept(Rr record, String file, int line);
 
@@ -83,17 +83,25 @@ final class ZoneReader {
         if (entries.words().getFirst().startsWith("$")) {
           directive(entries, label, file);
         } else {
-          sink.accept(record(entries), label, entries.line());
+          Rr record = record(entries);
+          if (record.type() == Type.SOA) {
+            tellMarks(entries, label);
+          }
+          sink.accept(record, label, entries.line());
         }
       }
-      if (entries.markedHidden()) {
-        sink.hidden();
-      }
-      entries.bases().forEach(base -> sink.base(base, label));
+      tellMarks(entries, label);
     } catch (IOException e) {
       throw new Refusal(
           Refusal.Reason.INVALID, label + ":" + entries.line() + ": " + e.getMessage());
     }
+  }
+
+  private void tellMarks(Entries entries, String label) {
+    if (entries.markedHidden()) {
+      sink.hidden();
+    }
+    entries.bases().forEach(base -> sink.base(base, label));
   }
 
   private void include(Path file) throws IOException {

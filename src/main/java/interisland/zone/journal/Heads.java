@@ -8,11 +8,11 @@ import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Head;
+import interisland.zone.RecordBatch;
 import interisland.zone.Zone;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.util.List;
 
 /**
  * Computes heads. The hashes run over records in their canonical form, never over a link encoding.
@@ -102,11 +102,22 @@ final class Heads {
   byte[] digest(Zone zone) {
     ByteBuffer sum = ByteBuffer.allocate(Sha256.BYTES);
     addRecord(sum, requireNonNull(zone.soa()), 1);
-    for (List<Rr> records : zone.recordsInAnyOrder()) {
-      for (Rr record : records) {
-        addRecord(sum, record, 1);
+    for (RecordBatch records : zone.recordsInAnyOrder()) {
+      while (records.next()) {
+        scratch.clear();
+        records.write(scratch);
+        sha.update(scratch.array(), 0, scratch.size());
+        addHash(sum, 1);
       }
     }
+    return sum.array();
+  }
+
+  /** A zone's digest once one record has taken another's place. */
+  byte[] replacing(byte[] digest, Rr old, Rr next) {
+    ByteBuffer sum = ByteBuffer.wrap(digest.clone());
+    addRecord(sum, old, -1);
+    addRecord(sum, next, 1);
     return sum.array();
   }
 

@@ -1,7 +1,11 @@
 package interisland.zone.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -43,6 +47,13 @@ public interface Ledger {
     /** Reads the whole zone. Any thread may call. */
     public static Copy of(Zone built) {
       return new Copy(built, new Heads().digest(built));
+    }
+
+    /** The same records at another serial. It reads none of them. */
+    public Copy withSerial(int serial) {
+      Rr soa = requireNonNull(built.soa());
+      Rr next = Serials.with(soa, serial);
+      return new Copy(built.withSoa(next), new Heads().replacing(digest, soa, next));
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
+import interisland.zone.file.ZoneText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,26 @@ class ZonesIT {
   @AfterAll
   static void stop() throws IOException {
     lab.close();
+  }
+
+  @Test
+  void aLargeFileKeepsItsMarksAndNamesItsFaultsThoughItIsSentAsItIsRead(@TempDir Path folder)
+      throws IOException {
+    String filler = ";" + " ".repeat(9 << 20);
+    Path file = zone(folder, "depot.earth.", 7, filler, "gate A 10.0.0.1", "gate CNAME fence");
+    assertThat(at("earth", "zone", "add", file).err()).containsPattern("zone:\\d+: .*CNAME beside");
+    zone(folder, "depot.earth.", 7, filler, "gate A 10.0.0");
+    assertThat(at("earth", "zone", "add", file).err()).containsPattern("zone:\\d+: bad A data");
+    assertThat(at("earth", "zone", "export", "depot.earth.").err()).contains("not held whole");
+
+    zone(folder, "depot.earth.", 7, filler, "gate A 10.0.0.1", ZoneText.HIDDEN_MARK);
+    assertThat(at("earth", "zone", "add", file).ok()).contains("at serial 7", "It is hidden");
+    at("earth", "update", "--zone", "depot.earth.", "--add", "a.depot.earth. 60 A 10.0.0.3").ok();
+    String export = at("earth", "zone", "export", "depot.earth.").ok();
+    Files.writeString(file, export + "\n" + filler + "\nb.depot.earth. 60 A 10.0.0.4\n");
+    assertThat(at("earth", "zone", "load", file).ok()).contains("serial 9", "0 deleted, 1 added");
+    at("earth", "zone", "remove", "depot.earth.").ok();
+    at("earth", "publish", "depot.earth.").ok();
   }
 
   @Test
