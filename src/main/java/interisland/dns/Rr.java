@@ -78,12 +78,14 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
 
   /** The record as DNS compares it: without the case that a PTR keeps for a DNS-SD instance. */
   public Rr folded() {
-    if (type != Type.PTR) {
-      return this;
+    for (int at = 0; type == Type.PTR && at < data.length; at++) {
+      if (data[at] >= 'A' && data[at] <= 'Z') {
+        byte[] lower = data.clone();
+        Name.foldCase(lower, lower.length);
+        return new Rr(owner, type, ttl, lower);
+      }
     }
-    byte[] lower = data.clone();
-    Name.foldCase(lower, lower.length);
-    return Arrays.equals(lower, data) ? this : new Rr(owner, type, ttl, lower);
+    return this;
   }
 
   /** For an SOA. dnsjava refuses or alters some sound records of other types. */

@@ -3,6 +3,7 @@ package interisland.zone;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -104,8 +105,12 @@ final class Contents {
       flags |= Records.type(records, at) == Type.DNAME ? Node.REDIRECTS : 0;
     }
     cutLengths |= flags == 0 ? 0 : 1L << (to - from);
+    byte[] before =
+        written == null || node.recordsTo() < Patch.MIN_ENTRY_BYTES
+            ? null
+            : Arrays.copyOf(node.bytes(), node.recordsTo());
     node.set(name, from, apexAt, flags, node.children(), records, 0, length);
-    int change = write(hash, existed, node);
+    int change = write(hash, existed, node, before == null ? node : Patch.between(before, node));
     long copied = 0;
     // The apex always exists, so its children are not counted.
     for (int child = from; change != 0 && child < apexAt; ) {
@@ -118,7 +123,7 @@ final class Contents {
       writer.latest().seek(name, parent, to, parentHash, node);
       boolean parentExisted = node.exists();
       node.setChildren(name, parent, apexAt, node.children() + change);
-      change = write(parentHash, parentExisted, node);
+      change = write(parentHash, parentExisted, node, node);
       copied += node.recordsTo();
       child = parent;
     }
@@ -132,15 +137,15 @@ final class Contents {
     boolean held = node.exists();
     if (held || verdict != null) {
       node.set(name, name.length() - apex.length(), verdict);
-      size += write(name.hash(), held, node);
+      size += write(name.hash(), held, node, node);
     }
   }
 
   /** Returns 1 if the name came into being, and -1 if it ceased to exist. */
-  private int write(long hash, boolean existed, Node node) {
+  private int write(long hash, boolean existed, Node node, Node noted) {
     writer.write(hash, node);
     if (written != null) {
-      written.add(node);
+      written.add(noted);
     }
     return Boolean.compare(node.exists(), existed);
   }

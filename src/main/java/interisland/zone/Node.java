@@ -33,6 +33,9 @@ public final class Node {
   /** A partial replica knows that the name does not exist. */
   static final int ABSENT = 8;
 
+  /** This is no entry, but a {@link Patch}. No table holds one. */
+  static final int PATCH = 64;
+
   private static final int PARENT = 16;
   private static final int FOREIGN = 32;
   private static final int FOREIGN_HEADER_BYTES = 5;

@@ -77,7 +77,11 @@ final class WrittenEntries {
       for (int i = 0; i < count; i++) {
         int length = Node.copyName(bytes, starts[i], apex, name);
         writer.latest().seek(name, 0, length, hashes[i], node);
-        System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
+        if (Patch.isAt(bytes, starts[i])) {
+          Patch.apply(bytes, starts[i], sizes[i], node);
+        } else {
+          System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
+        }
         node.parse();
         writer.write(hashes[i], node);
       }

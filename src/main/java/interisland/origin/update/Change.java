@@ -43,17 +43,28 @@ final class Change {
       records = new ArrayList<>(before);
     }
 
-    /** How each PTR's target was last spelt, by its lower-case form. */
+    /** How each PTR's target that has capitals was last spelt, by its lower-case form. */
     Map<byte[], Rr> spellings() {
       if (spellings == null) {
         spellings = new TreeMap<>(Arrays::compareUnsigned);
-        for (Rr record : records) {
-          if (record.type() == Type.PTR) {
-            spellings.put(record.folded().data(), record);
-          }
-        }
+        records.forEach(this::noteSpelling);
       }
       return spellings;
+    }
+
+    void noteSpelling(Rr record) {
+      byte[] folded = record.folded().data();
+      if (!Arrays.equals(folded, record.data())) {
+        spellings().put(folded, record);
+      }
+    }
+
+    /** Where the name has this PTR in any spelling, or a negative number. */
+    int findPointer(Rr record) {
+      Rr folded = record.folded();
+      int index = Collections.binarySearch(records, folded, BY_DATA);
+      Rr spelt = index < 0 ? spellings().get(folded.data()) : null;
+      return spelt == null ? index : Collections.binarySearch(records, spelt, BY_DATA);
     }
   }
 
@@ -95,8 +106,7 @@ final class Change {
     List<Rr> records = at(record.owner());
     int index = Collections.binarySearch(records, record, BY_DATA);
     if (index < 0 && record.type() == Type.PTR) {
-      Rr spelt = owned(record.owner()).spellings().get(record.folded().data());
-      index = spelt == null ? index : Collections.binarySearch(records, spelt, BY_DATA);
+      index = owned(record.owner()).findPointer(record);
     }
     if (index >= 0) {
       records.remove(index);
@@ -106,8 +116,8 @@ final class Change {
   void add(Rr record) {
     Owned owned = owned(record.owner());
     if (record.type() == Type.PTR) {
-      Rr spelt = owned.spellings().put(record.folded().data(), record);
-      int old = spelt == null ? -1 : Collections.binarySearch(owned.records, spelt, BY_DATA);
+      int old = owned.findPointer(record);
+      owned.noteSpelling(record);
       if (old >= 0) {
         owned.records.remove(old);
       }
