@@ -9,6 +9,7 @@ final class Steps {
       List.of(
           new LogStep(), //
           new EarlyStampsStep(), //
+          new HeldNamesStep(), //
           new TicketsStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //

@@ -57,12 +57,20 @@ public record HeldNames(StateContext replica, Name under, boolean onlyAbsent) {
         names.add(new Held(held, kind, holding.usedAt()));
       }
     }
-    if (next != null) {
-      Name apex = Name.fromWire(next, Holdings.PREFIX.length);
-      boolean related = apex.isWithin(under) || under.isWithin(apex);
-      next = related ? next : Store.after(Holdings.prefix(apex));
+    return new Some(names, next == null ? null : HexFormat.of().formatHex(skipOthers(next)));
+  }
+
+  /** The first key from this one on that may be of a chosen name, or else the end of its zone. */
+  private byte[] skipOthers(byte[] key) {
+    Name apex = Name.fromWire(key, Holdings.PREFIX.length);
+    if (apex.isWithin(under)) {
+      return key;
     }
-    return new Some(names, next == null ? null : HexFormat.of().formatHex(next));
+    byte[] first = under.isWithin(apex) ? Holdings.key(new HeldName(apex, under)) : null;
+    if (first == null || Arrays.compareUnsigned(key, Store.after(first)) >= 0) {
+      return Store.after(Holdings.prefix(apex));
+    }
+    return Arrays.compareUnsigned(key, first) < 0 ? first : key;
   }
 
   private static byte[] key(String text) {

@@ -17,12 +17,12 @@ import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.StoredMap;
-import interisland.replication.partial.ask.Holdings;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.file.RecordText;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ class EarlyRowsTest {
     try (Converted made = Converted.of("tharsis", folder)) {
       Store old = made.old().store();
       old.put(EarlyStampsStep.UPGRADED_AT, Cbor.encode(began));
-      List<Holdings.Holding> held = holdings(old);
+      List<HeldRow> held = holdings(old);
       ByteReader answer = firstAnswer(old);
 
       new EarlyStampsStep().rewrite(made.old(), new Conversion(old, made.island().state().zones()));
@@ -51,10 +51,7 @@ class EarlyRowsTest {
           .isNotEmpty()
           .isEqualTo(
               held.stream()
-                  .map(
-                      it ->
-                          new Holdings.Holding(
-                              it.held(), Math.max(it.usedAt(), began), it.origin(), it.stage()))
+                  .map(it -> new HeldRow(it.key(), Math.max(it.usedAt(), began), it.rest()))
                   .toList());
       ByteReader raised = firstAnswer(old);
       assertThat(raised.varint()).isEqualTo(Math.max(answer.varint(), began));
@@ -129,9 +126,21 @@ class EarlyRowsTest {
     return 7;
   }
 
-  private static List<Holdings.Holding> holdings(Store store) {
-    List<Holdings.Holding> all = new ArrayList<>();
-    Page.walk(store, EarlyStampsStep.HELD_NAMES, row -> all.add(Holdings.Holding.of(row)));
+  private record HeldRow(ByteBuffer key, long usedAt, ByteBuffer rest) {}
+
+  private static List<HeldRow> holdings(Store store) {
+    List<HeldRow> all = new ArrayList<>();
+    Page.walk(
+        store,
+        EarlyStampsStep.HELD_NAMES,
+        row -> {
+          ByteReader in = new ByteReader(row.value());
+          all.add(
+              new HeldRow(
+                  ByteBuffer.wrap(row.key()),
+                  in.varint(),
+                  ByteBuffer.wrap(in.raw(in.remaining()))));
+        });
     return all;
   }
 

@@ -7,6 +7,7 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.replication.partial.wire.PartialTable;
+import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -46,7 +47,13 @@ public final class Holdings {
     @SuppressWarnings("EnumOrdinal") // the order is the format
     public static Holding of(Page.Row row) {
       Name apex = Name.fromWire(row.key(), PREFIX.length);
-      Name name = Name.fromWire(row.key(), PREFIX.length + apex.length());
+      int from = PREFIX.length + apex.length();
+      Name name =
+          Name.fromTreeKey(
+              new ByteWriter()
+                  .raw(apex.treeKey())
+                  .raw(row.key(), from, row.key().length - from)
+                  .finish());
       ByteReader in = new ByteReader(row.value());
       return new Holding(
           new HeldName(apex, name),
@@ -76,6 +83,9 @@ public final class Holdings {
   }
 
   public @Nullable Holding get(HeldName held) {
+    if (!held.name().isWithin(held.apex())) {
+      return null;
+    }
     byte[] key = key(held);
     byte[] value = store.probe(key);
     return value == null ? null : Holding.of(new Page.Row(key, value));
@@ -137,7 +147,15 @@ public final class Holdings {
     return PartialTable.HELD.key().raw(apex.wire()).toBytes();
   }
 
-  private static byte[] key(HeldName held) {
-    return PartialTable.HELD.key().raw(held.apex().wire()).raw(held.name().wire()).toBytes();
+  /** The apex, and the rest of the name's tree key. So it starts the keys of all names below. */
+  public static byte[] key(HeldName held) {
+    ZoneRules.checkWithin(held.apex(), held.name().wire(), 0, held.name().length());
+    byte[] labels = held.name().treeKey();
+    int from = held.apex().length() - 1;
+    return PartialTable.HELD
+        .key()
+        .raw(held.apex().wire())
+        .raw(labels, from, labels.length - from)
+        .toBytes();
   }
 }

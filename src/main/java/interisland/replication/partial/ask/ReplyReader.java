@@ -457,7 +457,11 @@ final class ReplyReader {
         origin.voidLateReplies(item.name());
       }
       if (end instanceof Seal) {
-        note(origin, held, item, !item.asked() && holdings.get(held) == null);
+        note(
+            origin,
+            held,
+            item,
+            item.verdict() != null && !item.asked() && holdings.get(held) == null);
       } else {
         holdings.remove(held);
         if (item.asked()) {

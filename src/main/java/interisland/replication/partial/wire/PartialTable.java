@@ -14,8 +14,8 @@ public enum PartialTable {
   AMENDED(41),
   /** Asking: how many names were ever requested. */
   SENT_COUNT(3),
-  /** Asking: apex and name, to the time of its last known use and its origin. */
-  HELD(4),
+  /** Asking: apex and the name's tree key, to the time of its last known use and its origin. */
+  HELD(60),
   /** Asking: a queue, for each origin and apex, of sections that await their seal. */
   STAGED(5),
   /**
