@@ -15,6 +15,10 @@ public final class Compression {
     return run("data does not compress", () -> Zstd.compress(plain, level));
   }
 
+  public static byte[] decompress(byte[] packed, int plainBytes) {
+    return run("data does not decompress", () -> Zstd.decompress(packed, plainBytes));
+  }
+
   /** Throws {@link OutOfMemoryError}, or else a {@link MalformedException} with this message. */
   public static <T> T run(String fault, Supplier<T> zstd) {
     try {

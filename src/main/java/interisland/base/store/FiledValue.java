@@ -2,6 +2,7 @@ package interisland.base.store;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Compression;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,15 +17,34 @@ import java.util.zip.CRC32C;
  * command may see one.
  *
  * @param file the number of the file
- * @param checksum the CRC-32C of the value's length and bytes
+ * @param checksum the CRC-32C of the value's length and bytes, as they are stored
+ * @param plainLength the value's own length. If it is not the stored one, the value is compressed
  */
-public record FiledValue(long file, long offset, int length, int checksum) {
+public record FiledValue(long file, long offset, int length, int checksum, int plainLength) {
+  /** Smaller values, such as the blocks that a drain writes, are not worth the time to compress. */
+  private static final int LARGE_BYTES = 128 << 10;
+
+  /** The least that finds a signature again further on in a value. */
+  private static final int LEVEL = 3;
+
+  /** The bytes to store for a value. A large one is compressed, if that saves a quarter. */
+  static byte[] stored(byte[] value) {
+    byte[] packed = value.length < LARGE_BYTES ? value : Compression.compress(value, LEVEL);
+    return packed.length < value.length - value.length / 4 ? packed : value;
+  }
+
+  /** The value, given the bytes that lie at this place. */
+  public byte[] plain(byte[] stored) {
+    return plainLength == length ? stored : Compression.decompress(stored, plainLength);
+  }
+
   public static FiledValue read(ByteReader in) {
-    return new FiledValue(in.varint(), in.count(Integer.MAX_VALUE), in.count(1 << 30), in.u32());
+    return new FiledValue(
+        in.varint(), in.count(Integer.MAX_VALUE), in.count(1 << 30), in.u32(), in.count(1 << 30));
   }
 
   public ByteWriter write(ByteWriter out) {
-    return out.varint(file).varint(offset).varint(length).u32(checksum);
+    return out.varint(file).varint(offset).varint(length).u32(checksum).varint(plainLength);
   }
 
   static int checksum(byte[] bytes, int at, int length) {
@@ -63,6 +83,6 @@ public record FiledValue(long file, long offset, int length, int checksum) {
     if (!isAt(value, 0)) {
       throw ValueFiles.damaged(fileIn(folder));
     }
-    return value;
+    return plain(value);
   }
 }

@@ -28,8 +28,8 @@ public enum Keyspace {
   public static final int TABLE_BYTES = 2;
 
   /**
-   * Tables from this number on are filed: each value is written once, to a file, and is not
-   * compressed. That suits values of some KiB that are written once and are read whole.
+   * Tables from this number on are filed: each value is written once, to a file, and only a large
+   * one is compressed. That suits values of some KiB that are written once and are read whole.
    */
   public static final int FILED = 128;
 

@@ -34,7 +34,7 @@ public final class NotedWrites {
   }
 
   public void file(byte[] key, FiledValue value) {
-    if (hasRoom((long) key.length + value.length())) {
+    if (hasRoom((long) key.length + value.plainLength())) {
       out.u8(FILE).sized(key);
       filed.add(value);
     }

@@ -121,6 +121,8 @@ final class RocksSettings {
                   ? WALRecoveryMode.PointInTimeRecovery
                   : WALRecoveryMode.TolerateCorruptedTailRecords)
           .setWriteBufferSize(4 * BUFFER_UNIT)
+          // Every table spans all keys, so each compaction writes all the live entries again.
+          .setLevel0FileNumCompactionTrigger(16)
           .setCompressionType(CompressionType.NO_COMPRESSION);
     }
   }

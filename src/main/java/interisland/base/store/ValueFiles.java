@@ -55,7 +55,8 @@ final class ValueFiles {
         .toList();
   }
 
-  FiledValue append(byte[] value) {
+  FiledValue append(byte[] plain) {
+    byte[] value = FiledValue.stored(plain);
     if (size >= FILE_BYTES) {
       var _ = seal();
     }
@@ -76,7 +77,7 @@ final class ValueFiles {
       throw unwritable(e);
     }
     size += HEADER_BYTES + value.length;
-    return new FiledValue(newest, size - value.length, value.length, checksum);
+    return new FiledValue(newest, size - value.length, value.length, checksum, plain.length);
   }
 
   /** Ends the newest file. Returns a number below which no file will change or appear. */

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A second copy of each file of the newest checkpoint, for a member that its peers could not
- * refill. Checkpoints and the running store share their large files by links, so one bad sector
+ * A compressed second copy of each file of the newest checkpoint, for a member that its peers could
+ * not refill. Checkpoints and the running store share their large files by links, so one bad sector
  * would otherwise spoil them all. A checkpoint counts, and the log is cut, only once it has its
  * copies. Any thread may call.
  */
@@ -80,7 +82,7 @@ public final class Twins {
     Manifest manifest = checkpoint.manifest();
     try {
       manifest.files().stream()
-          .filter(file -> !file.matches(twin(file)))
+          .filter(file -> !hasSoundTwin(file))
           .forEach(file -> Folders.delete(twin(file)));
       complete(checkpoint);
     } catch (UncheckedIOException e) {
@@ -101,7 +103,7 @@ public final class Twins {
         throw new IOException("there is no room for second copies of " + (bytes >> 20) + " MiB");
       }
       for (Manifest.File file : missing) {
-        if (!copy(file, checkpoint.folder().resolve(file.path()), twin(file))) {
+        if (!makeTwin(file, checkpoint.folder().resolve(file.path()))) {
           throw new IOException("the second copy of " + file.path() + " came out damaged");
         }
       }
@@ -130,7 +132,7 @@ public final class Twins {
     boolean any = false;
     for (Manifest.File file : checkpoint.manifest().files()) {
       Path place = checkpoint.folder().resolve(file.path());
-      if (!file.matches(place) && file.matches(twin(file)) && copy(file, twin(file), place)) {
+      if (!file.matches(place) && hasSoundTwin(file) && putBack(file, place)) {
         LOG.warn("{} was damaged, and its second copy has taken its place", place);
         any = true;
       }
@@ -146,23 +148,40 @@ public final class Twins {
     Checkpoint copy = new Checkpoint(other.resolve("copy"), damaged.manifest());
     for (Manifest.File file : damaged.manifest().files()) {
       Path own = damaged.folder().resolve(file.path());
-      Path best = !file.matches(own) && file.matches(twin(file)) ? twin(file) : own;
+
       Path place = copy.folder().resolve(file.path());
       Folders.create(requireNonNull(place.getParent()));
-      if (Files.exists(best)) {
-        Folders.copy(best, place);
+      if (!file.matches(own) && hasSoundTwin(file)) {
+        CompressedFile.expand(twin(file), place);
+      } else if (Files.exists(own)) {
+        Folders.copy(own, place);
       }
     }
     return copy;
   }
 
-  /** Does nothing unless the copy turns out sound. */
-  private boolean copy(Manifest.File file, Path from, Path to) {
+  private boolean hasSoundTwin(Manifest.File file) {
+    return CompressedFile.holds(twin(file), file);
+  }
+
+  private boolean makeTwin(Manifest.File file, Path from) {
+    return write(
+        twin(file),
+        draft -> CompressedFile.compress(from, draft),
+        draft -> CompressedFile.holds(draft, file));
+  }
+
+  private boolean putBack(Manifest.File file, Path to) {
+    return write(to, draft -> CompressedFile.expand(twin(file), draft), file::matches);
+  }
+
+  /** Does nothing unless the file turns out sound. */
+  private boolean write(Path to, Consumer<Path> writer, Predicate<Path> isSound) {
     Path draft = Folders.create(scratch).resolve("twin");
     try {
       Folders.delete(draft);
-      Folders.copy(from, draft);
-      boolean sound = file.matches(draft);
+      writer.accept(draft);
+      boolean sound = isSound.test(draft);
       if (sound) {
         place(draft, to);
       }

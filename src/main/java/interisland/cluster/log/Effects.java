@@ -174,7 +174,7 @@ public record Effects(
     List<byte[]> copies = new ArrayList<>();
     int at = end();
     for (FiledValue value : values) {
-      copies.add(Arrays.copyOfRange(bytes, at, at + value.length()));
+      copies.add(value.plain(Arrays.copyOfRange(bytes, at, at + value.length())));
       at += value.length();
     }
     return copies;

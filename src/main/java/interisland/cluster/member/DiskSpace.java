@@ -74,8 +74,8 @@ final class DiskSpace {
   void trimLog(@Nullable LogStore log, @Nullable RaftDriver raft) {
     if (log != null) {
       long needed = peers.lowestCommitted(standing.voters(raft), log.base());
-      log.dropThrough(
-          checkpoints.droppable(standing.ownDiskNearlyFull() ? 0 : policy.keptLogBytes(), needed));
+      boolean forPeers = standing.voters(raft).size() > 1 && !standing.ownDiskNearlyFull();
+      log.dropThrough(checkpoints.droppable(forPeers ? policy.keptLogBytes() : 0, needed));
     }
   }
 }

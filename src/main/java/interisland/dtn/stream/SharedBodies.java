@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * stream has one share. It is replicated state, and the state loop owns it.
  */
 final class SharedBodies {
-  private static final int PIECES = 21;
+  private static final int PIECES = Keyspace.FILED;
   private static final int HOLDERS = 22;
   private static final int SHARES = 23;
   private static final int PIECE_BYTES = 4096;

@@ -1,8 +1,12 @@
 package interisland.base.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.codec.ByteWriter;
+import interisland.cluster.log.Effects;
+import interisland.cluster.log.Mark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -41,6 +45,23 @@ class FilingStoreTest {
   void close() {
     store.close();
     disk.close();
+  }
+
+  @Test
+  void aLargeValueIsCompressedAndComesBackWholeFromTheStoreAndFromEffects() throws IOException {
+    byte[] half = value(100_000);
+    byte[] value = new ByteWriter().raw(half).raw(half).finish();
+    store.put(filed(1), value);
+    FiledValue place = requireNonNull(store.placeOf(filed(1)));
+    assertThat(place.length()).isLessThan(110_000);
+    assertThat(store.get(filed(1))).isEqualTo(value);
+    check(valueFiles(save()).getFirst());
+
+    Effects made =
+        Effects.of(1, 0, new Mark(1, 1, List.of()), List.of(place), new ByteWriter(), new byte[0]);
+    byte[] message = Arrays.copyOf(made.bytes(), made.size());
+    place.copy(working, message, made.length());
+    assertThat(Effects.parse(1, message).getFirst().copyValues().getFirst()).isEqualTo(value);
   }
 
   @Test
