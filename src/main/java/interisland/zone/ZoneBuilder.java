@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -69,6 +70,16 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
   @Override
   public Zone finish() {
     complete();
+    return index();
+  }
+
+  @Override
+  public Zone finish(Consumer<Zone> reader) {
+    reader.accept(finishForReading());
+    return index();
+  }
+
+  private Zone index() {
     TableZone zone = version(contents.writer().freeze());
     zone.offer(contents);
     return zone;

@@ -26,6 +26,13 @@ public interface ZoneEditor {
      * Checks the zone's rules, throwing a refusal that names the owner, and returns its contents.
      */
     Zone finish();
+
+    /** The same, and first shows the records to a reader, which may go on on another thread. */
+    default Zone finish(Consumer<Zone> reader) {
+      Zone zone = finish();
+      reader.accept(zone);
+      return zone;
+    }
   }
 
   /** From now on, a read or a change from outside this loop throws, and changes nothing. */

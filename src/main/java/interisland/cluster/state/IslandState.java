@@ -410,6 +410,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
+  public boolean isAlone() {
+    return view.voters().size() == 1;
+  }
+
+  @Override
   public Executor background() {
     return node.background();
   }

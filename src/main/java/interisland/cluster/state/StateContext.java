@@ -56,6 +56,9 @@ public interface StateContext {
    */
   boolean leads();
 
+  /** Whether the island has one gateway, so that there is no other to wait for. */
+  boolean isAlone();
+
   /** The state loop. */
   Loop loop();
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
+import interisland.cluster.state.CommandSeries;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -18,6 +19,7 @@ import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
 import java.util.ArrayList;
@@ -247,7 +249,7 @@ final class Check {
                     Serials.of(requireNonNull(theirs.soa())),
                     Serials.of(requireNonNull(ours.soa()))));
     if (afresh) {
-      return inBackground(() -> CopyCodec.encode(theirs))
+      return inBackground(() -> CopyCodec.encodeQuickly(theirs))
           .thenComposeAsync(this::install, replica.loop());
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
@@ -256,29 +258,20 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
-    return inBackground(() -> parts.hasNext() ? List.of(parts.next()) : List.<byte[]>of())
-        .thenCompose(
-            first ->
-                parts.hasNext()
-                    ? upload(0, first.getFirst(), parts)
-                    : proposeInTurn(List.of(new UpstreamCommand.Install(source, first, beganAt))));
+    return CommandSeries.propose(
+            replica,
+            parts,
+            (index, part, last) ->
+                index == 0 && last
+                    ? new UpstreamCommand.Install(source, List.of(part), beganAt)
+                    : new UpstreamCommand.CopyPart(source, beganAt, index, part, last))
+        .thenComposeAsync(
+            count -> count == 1 ? completedFuture(false) : installParts(count), replica.loop());
   }
 
-  /** Each part is made while the one before goes into the log, so few are on the heap. */
-  private CompletableFuture<Boolean> upload(int index, byte[] part, Iterator<byte[]> rest) {
-    boolean last = !rest.hasNext();
-    CompletableFuture<?> kept =
-        proposeInTurn(List.of(new UpstreamCommand.CopyPart(source, beganAt, index, part, last)));
-    if (!last) {
-      return kept.thenCombine(inBackground(rest::next), (_, next) -> next)
-          .thenCompose(next -> upload(index + 1, next, rest));
-    }
-    return kept.thenComposeAsync(_ -> upstream.zones.copies.built(apex), replica.loop())
-        .thenCompose(
-            _ ->
-                proposeInTurn(
-                    List.of(
-                        new UpstreamCommand.InstallParts(source, beganAt, index + 1, beganAt))));
+  private CompletableFuture<Boolean> installParts(int count) {
+    var command = new UpstreamCommand.InstallParts(source, beganAt, count, beganAt);
+    return upstream.zones.copies.built(apex).thenCompose(_ -> proposeInTurn(List.of(command)));
   }
 
   private List<UpstreamCommand> replace(Zone ours, Zone theirs, boolean audit) {
@@ -346,14 +339,18 @@ final class Check {
 
   private List<UpstreamCommand> parts(
       int serial, Delta delta, boolean current, @Nullable Zone ours) {
+    boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
     List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
     List<UpstreamCommand> commands = new ArrayList<>();
     for (Pieces.Part part : parts) {
       boolean last = commands.size() == parts.size() - 1;
-      List<Delta> some = List.of(new Delta(delta.soa(), part.deletes(), part.adds()));
-      commands.add(
-          new UpstreamCommand.Part(
-              advance(serial, some, last && current), beganAt, commands.size(), last));
+      ByteWriter encoded = new ByteWriter();
+      delta.soa().write(encoded);
+      PackedPart.write(encoded, part, follows ? ours : null);
+      var advance =
+          new UpstreamCommand.Advance(
+              source, serial, encoded.finish(), last && current ? beganAt : 0);
+      commands.add(new UpstreamCommand.Part(advance, beganAt, commands.size(), last));
     }
     return commands;
   }

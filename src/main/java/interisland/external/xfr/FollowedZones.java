@@ -9,6 +9,7 @@ import interisland.base.time.SetBack;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
@@ -23,6 +24,8 @@ import interisland.zone.Zones;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
+import interisland.zone.journal.PackedPart;
+import interisland.zone.journal.Pieces;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -195,7 +198,7 @@ final class FollowedZones {
     if (part.index() > 0 && !before.equals(copies.stored(apex))) {
       throw overtaken();
     }
-    copies.add(apex, before, part.bytes(), part.last());
+    copies.add(apex, before, part.bytes(), part.last(), null);
   }
 
   void install(UpstreamCommand.InstallParts install) {
@@ -204,7 +207,7 @@ final class FollowedZones {
     if (!whole.equals(copies.stored(apex))) {
       throw overtaken();
     }
-    install(install.source(), copies.result(apex, whole), install.confirmedAt());
+    install(install.source(), copies.result(apex, whole, null), install.confirmedAt());
   }
 
   void install(Install install) {
@@ -231,7 +234,11 @@ final class FollowedZones {
 
   /** Returns the serial that the zone has reached. */
   int advance(Advance advance) {
-    return commit(advance, following(advance, ledger::draft));
+    Draft draft = following(advance, ledger::draft);
+    for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
+      draft.apply(Delta.read(in));
+    }
+    return commit(advance, draft);
   }
 
   int advance(UpstreamCommand.Part part) {
@@ -241,11 +248,14 @@ final class FollowedZones {
         && !new Staged(part.series(), part.index(), draft.pieces()).equals(staged.get(apex))) {
       throw overtaken();
     }
+    ByteReader in = new ByteReader(part.advance().deltas());
+    Rr soa = Rr.read(in);
+    Pieces.Part edits = PackedPart.read(in, draft);
     if (part.last()) {
+      draft.apply(new Delta(soa, edits.deletes(), edits.adds()));
       return commit(part.advance(), draft);
     }
-    Delta delta = Delta.read(new ByteReader(part.advance().deltas()));
-    draft.applyPiece(delta.deletes(), delta.adds());
+    draft.applyPiece(edits.deletes(), edits.adds());
     ledger.stage(draft);
     staged.put(apex, new Staged(part.series(), part.index() + 1, draft.pieces()));
     return Serials.of(draft.soa());
@@ -261,9 +271,6 @@ final class FollowedZones {
 
   private int commit(Advance advance, Draft draft) {
     Name apex = advance.source().apex();
-    for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
-      draft.apply(Delta.read(in));
-    }
     ledger.commit(draft);
     if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       setInfo(advance.source(), advance.confirmedAt(), false);

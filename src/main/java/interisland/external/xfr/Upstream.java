@@ -110,7 +110,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             keyspace().key(5),
             keyspace().key(6),
             keyspace().key(14),
-            new Uploads(replica, apex -> key(12, apex), apex -> key(13, apex)));
+            new Uploads(replica, apex -> key(12, apex), apex -> key(Keyspace.FILED, apex)));
     catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
     doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);

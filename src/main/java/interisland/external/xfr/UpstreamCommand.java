@@ -58,7 +58,8 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   /**
    * One of the parts of a large delta. All but the last are staged as pieces.
    *
-   * @param advance one delta, with the SOA of the whole and the edits of some names
+   * @param advance in place of deltas, the SOA of the whole and a {@link
+   *     interisland.zone.journal.PackedPart}
    * @param series tells these parts from those that another leader may be sending
    */
   record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}

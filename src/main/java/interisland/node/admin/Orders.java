@@ -2,6 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Command;
+import interisland.cluster.state.CommandSeries;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -11,6 +12,7 @@ import interisland.dns.access.Right;
 import interisland.serve.http.Call;
 import interisland.zone.Zones;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,6 +26,11 @@ record Orders(StateContext replica, Views views) {
   /** Returns once the command is durable, and every later lookup shows its effect. */
   <R> R give(Command<R> command) {
     return shown(replica.propose(command), PATIENCE);
+  }
+
+  /** The same with one command for each part. Returns how many there were. */
+  int give(Iterator<byte[]> parts, CommandSeries.PartCommand command) {
+    return shown(CommandSeries.propose(replica, parts, command), PATIENCE);
   }
 
   /**

@@ -42,7 +42,6 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,25 +195,23 @@ public final class ZoneRoutes implements RouteGroup {
       Zone zone, long bound, boolean keepSerial, @Nullable Base base, boolean local) {
     Name apex = zone.apex();
     long upload = random.nextLong();
-    Iterator<byte[]> parts = CopyCodec.encode(zone);
-    byte[] part = parts.next();
-    int index = 0;
-    for (; parts.hasNext(); index++) {
-      var next = CompletableFuture.supplyAsync(parts::next, island.state().background());
-      orders.give(new OwnZoneCommand.Part(apex, upload, index, part, false, keepSerial, local));
-      part = next.join();
-    }
-    orders.give(new OwnZoneCommand.Part(apex, upload, index, part, true, keepSerial, local));
+    int parts =
+        orders.give(
+            CopyCodec.encodeQuickly(zone),
+            (index, part, last) ->
+                new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
     awaitBuilding(apex);
     return orders.give(
-        new OwnZoneCommand.Install(apex, upload, index + 1, bound, keepSerial, base, local));
+        new OwnZoneCommand.Install(apex, upload, parts, bound, keepSerial, base, local));
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */
   private void awaitBuilding(Name apex) {
     long start = System.nanoTime();
     orders.read(() -> island.ownZones().built(apex)).join();
-    LockSupport.parkNanos((System.nanoTime() - start) / 2);
+    if (!island.state().isAlone()) {
+      LockSupport.parkNanos((System.nanoTime() - start) / 2);
+    }
   }
 
   private void load(Call call) throws IOException {

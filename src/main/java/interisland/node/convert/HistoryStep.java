@@ -9,21 +9,7 @@ final class HistoryStep implements Step {
 
   @Override
   public void rewrite(Format4 old, Conversion next) {
-    move(old, next, BLOCKS, Keyspace.FILED);
-    move(old, next, PIECES, Keyspace.FILED + 1);
-  }
-
-  private static void move(Format4 old, Conversion next, int from, int to) {
-    byte[] table = Keyspace.LEDGER.key(from).toBytes();
-    old.store()
-        .scanPrefix(
-            table,
-            (key, value) -> {
-              int rest = key.length - table.length;
-              next.store()
-                  .put(Keyspace.LEDGER.key(to).raw(key, table.length, rest).toBytes(), value);
-              return true;
-            });
-    next.store().deletePrefix(table);
+    next.moveTable(old, Keyspace.LEDGER, BLOCKS, Keyspace.FILED);
+    next.moveTable(old, Keyspace.LEDGER, PIECES, Keyspace.FILED + 1);
   }
 }

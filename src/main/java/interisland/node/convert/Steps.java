@@ -21,6 +21,7 @@ final class Steps {
           new DeedsStep(), //
           new TimelineStep(), //
           new HistoryStep(), //
+          new UploadsStep(), //
           new PlacesStep(), //
           new LocalNamesStep(), //
           new VersionsStep(), //

@@ -2,9 +2,9 @@ package interisland.origin.update;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
 import interisland.zone.journal.Pieces;
@@ -26,25 +26,28 @@ final class LargeUpload {
   private static final int MAX_RETRIES = 3;
 
   private final StateContext replica;
+  private final Name zone;
 
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
   /** Transactions that share no name. The last has only the SOAs. */
-  private final List<Transaction> parts = new ArrayList<>();
+  private final List<byte[]> parts = new ArrayList<>();
 
   private int retries;
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
   LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent) {
     this.replica = replica;
+    zone = whole.zone();
     Map<Boolean, List<Rr>> soas =
         whole.adds().stream()
             .collect(Collectors.partitioningBy(record -> record.type() == Type.SOA));
     for (Pieces.Part part : Pieces.cut(whole.deletes(), requireNonNull(soas.get(false)), recent)) {
-      parts.add(new Transaction(whole.zone(), part.deletes(), part.adds(), whole.base()));
+      parts.add(new Transaction(zone, part.deletes(), part.adds(), whole.base()).toPart(recent));
     }
     parts.add(
-        new Transaction(whole.zone(), List.of(), requireNonNull(soas.get(true)), whole.base()));
+        new Transaction(zone, List.of(), requireNonNull(soas.get(true)), whole.base())
+            .toPart(recent));
   }
 
   /** Gives an {@link Applied}. */
@@ -55,7 +58,7 @@ final class LargeUpload {
 
   private void begin() {
     propose(
-        new UpdateCommand.Begin(parts.getFirst().zone()),
+        new UpdateCommand.Begin(zone),
         id -> {
           if (id.isEmpty()) {
             replica.loop().schedule(POLL_MS, this::begin);
@@ -66,10 +69,9 @@ final class LargeUpload {
   }
 
   private void send(long id, int index) {
-    ByteWriter part = new ByteWriter(Pieces.BYTES);
-    parts.get(index).write(part);
+
     propose(
-        new UpdateCommand.Part(id, index, index == parts.size() - 1, part.toBytes()),
+        new UpdateCommand.Part(id, index, index == parts.size() - 1, parts.get(index)),
         outcome -> {
           if (outcome.getFirst() instanceof Integer next) {
             send(id, next);

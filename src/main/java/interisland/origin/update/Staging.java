@@ -1,6 +1,5 @@
 package interisland.origin.update;
 
-import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -121,7 +120,7 @@ final class Staging {
         save(old.after(0, draft));
         return 0;
       }
-      Transaction transaction = Transaction.read(new ByteReader(part.bytes()));
+      Transaction transaction = Transaction.fromPart(part.bytes(), draft);
       Change change = transaction.over(draft);
       if (part.last()) {
         opener.apply(draft).take(transaction, change, () -> doubts.settle(draft, change));

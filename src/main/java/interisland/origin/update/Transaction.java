@@ -2,14 +2,16 @@ package interisland.origin.update;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Admission;
+import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
+import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -48,13 +50,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
 
   /** Gathers its edits, which are yet to be applied. */
   Change over(Draft draft) {
-    if (isLoad() && !Arrays.equals(base, draft.head().chain())) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the zone "
-              + zone
-              + " was updated after this change was worked out; nothing was changed");
-    }
+    PackedPart.requireBase(base, draft);
     Change change = new Change(draft);
     deletes.forEach(change::delete);
     for (Rr record : adds) {
@@ -65,6 +61,21 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
       }
     }
     return change;
+  }
+
+  /** Its form as one part of a large transaction. {@code recent} is some version of its zone. */
+  byte[] toPart(@Nullable Zone recent) {
+    boolean isBase = recent != null && isLoad() && Arrays.equals(base, recent.head().chain());
+    ByteWriter out = new ByteWriter().sized(base);
+    PackedPart.write(out, new Pieces.Part(deletes, adds), isBase ? recent : null);
+    return out.finish();
+  }
+
+  static Transaction fromPart(byte[] bytes, Draft draft) {
+    ByteReader in = new ByteReader(bytes);
+    byte[] base = in.sized();
+    Pieces.Part part = PackedPart.read(in, draft);
+    return new Transaction(draft.soa().owner(), part.deletes(), part.adds(), base);
   }
 
   void write(ByteWriter out) {

@@ -35,7 +35,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   public static final long MAX_STALE_AFTER_MS = Duration.ofDays(36_500).toMillis();
 
   private static final int UPLOADS = 0;
-  private static final int PARTS = 1;
+  private static final int PARTS = Keyspace.FILED;
   static final int LOADED = 5;
   static final int NO_UPDATES = 6;
 
@@ -195,10 +195,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
       throw new Refusal(Refusal.Reason.INVALID, "an upload needs at least one part");
     }
     return create(
-        uploads
-            .assemblyAt(
-                install.apex(), upload, true, numbering(install.apex(), install.keepSerial()))
-            .result(),
+        uploads.result(install.apex(), upload, numbering(install.apex(), install.keepSerial())),
         install);
   }
 

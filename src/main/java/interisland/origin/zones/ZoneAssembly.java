@@ -2,16 +2,24 @@ package interisland.origin.zones;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.cluster.state.SharedWork;
+import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.serial.Numbering;
+import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Ledger;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -20,28 +28,54 @@ import org.xbill.DNS.Type;
  * thread gets there first does the work, so the result is the same on every node.
  */
 final class ZoneAssembly {
-  private record Part(byte[] bytes, boolean last) {}
-
+  private final Name apex;
+  private final Executor background;
   private final ZoneEditor.Builder builder;
   private final @Nullable Numbering numbering;
-  private final Queue<Part> waiting = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
   private final Lock working = new ReentrantLock();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private Ledger.@Nullable Copy copy;
   private @Nullable Throwable failure;
+  private int parts;
+  private boolean closed;
 
   /** With no numbering, the zone keeps its serial. */
-  ZoneAssembly(ZoneEditor.Builder builder, @Nullable Numbering numbering) {
+  ZoneAssembly(
+      Name apex, ZoneEditor.Builder builder, @Nullable Numbering numbering, Executor background) {
+    this.background = background;
+    this.apex = apex;
     this.builder = builder;
     this.numbering = numbering;
   }
 
-  @Nullable Numbering numbering() {
-    return numbering;
+  /** Whether adding parts, and closing it if they are the whole, would give that assembly. */
+  boolean leadsTo(Name itsApex, @Nullable Numbering itsNumbering, int itsParts, boolean whole) {
+    return apex.equals(itsApex)
+        && Objects.equals(numbering, itsNumbering)
+        && (closed ? whole && parts == itsParts : parts <= itsParts);
   }
 
-  void add(byte[] part, boolean last) {
-    waiting.add(new Part(part, last));
+  int parts() {
+    return parts;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** The part is read only when its turn comes, so a builder that lags holds none on the heap. */
+  void add(Supplier<byte[]> part) {
+    parts++;
+    waiting.add(() -> CopyCodec.decode(part.get(), this::take));
+  }
+
+  /** No part follows. */
+  void close() {
+    if (!closed) {
+      closed = true;
+      waiting.add(this::finish);
+    }
   }
 
   /** Ends once {@link #result} has nothing to wait for. */
@@ -56,8 +90,8 @@ final class ZoneAssembly {
     }
   }
 
-  /** Waits for the parts so far, and throws what is wrong with them. */
-  void check() {
+  /** Waits for a closed assembly, and throws what is wrong with its parts. */
+  Ledger.Copy result() {
     working.lock();
     workAndUnlock();
     if (failure instanceof Error error) {
@@ -65,19 +99,15 @@ final class ZoneAssembly {
     } else if (failure != null) {
       throw (RuntimeException) failure;
     }
-  }
 
-  /** The last part must have been added. */
-  Ledger.Copy result() {
-    check();
     return requireNonNull(copy);
   }
 
   private void workAndUnlock() {
     try {
-      for (Part part; (part = waiting.poll()) != null; ) {
+      for (Runnable step; (step = waiting.poll()) != null; ) {
         if (failure == null) {
-          build(part);
+          step.run();
         }
       }
     } catch (RuntimeException | Error e) {
@@ -89,17 +119,20 @@ final class ZoneAssembly {
     }
   }
 
-  private void build(Part part) {
-    CopyCodec.decode(
-        part.bytes(),
-        record ->
-            builder.add(
-                record.type() == Type.SOA && numbering != null
-                    ? Serials.with(record, numbering.firstSerial(Serials.of(record)))
-                    : record));
-    if (part.last()) {
-      copy = Ledger.Copy.of(builder.finish());
-      ended.complete(true);
-    }
+  private void take(Rr record) {
+    builder.add(
+        record.type() == Type.SOA && numbering != null
+            ? Serials.with(record, numbering.firstSerial(Serials.of(record)))
+            : record);
+  }
+
+  /** Another thread may work out the digest while this one indexes the zone. */
+  private void finish() {
+    AtomicReference<SharedWork<Ledger.Copy>> digesting = new AtomicReference<>();
+    Zone zone =
+        builder.finish(
+            records -> digesting.set(SharedWork.begin(background, () -> Ledger.Copy.of(records))));
+    copy = new Ledger.Copy(zone, requireNonNull(digesting.get()).result().digest());
+    ended.complete(true);
   }
 }

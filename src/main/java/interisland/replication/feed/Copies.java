@@ -6,12 +6,19 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.base.store.Store;
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.origin.zones.StoredUpload;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Head;
+import interisland.zone.journal.Ledger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +33,18 @@ final class Copies {
 
   record Kept(Parts parts, Head head, Stamp changed, long confirmedAt, Seals.Place place) {}
 
-  private final Store store;
+  private final StateContext replica;
   private final String origin;
   private final Seals seals;
   private final StoredMap<Parts> staged;
   private final StoredMap<Kept> kept;
 
-  Copies(Store store, String origin, Seals seals) {
-    this.store = store;
+  /** By folder, the staged copies that this node is building as they come. */
+  private final Map<Long, StoredUpload> building = new HashMap<>();
+
+  Copies(StateContext replica, String origin, Seals seals) {
+    Store store = replica.store();
+    this.replica = replica;
     this.origin = origin;
     this.seals = seals;
     staged = new StoredMap<>(store, FeedTable.STAGINGS.key(origin), Parts.class);
@@ -61,7 +72,7 @@ final class Copies {
     if (before.count() == 0) {
       dropStaged(id);
     }
-    store.put(key(before.folder(), before.count()), part);
+    upload(before).append(before.count(), part);
     Parts parts =
         new Parts(
             before.folder(),
@@ -74,13 +85,40 @@ final class Copies {
 
   /** Any thread may call. */
   byte[] part(Parts parts, int index) {
-    return requireNonNull(store.get(key(parts.folder(), index)));
+    return upload(parts).part(index);
+  }
+
+  /** Builds the staged parts in the background. It changes no replicated state. */
+  void buildAhead(Name apex, Parts parts) {
+    building
+        .computeIfAbsent(parts.folder(), _ -> upload(parts))
+        .buildAhead(apex, null, parts.count(), false);
+  }
+
+  /** See {@link StoredUpload#finishWith}. */
+  Supplier<Ledger.Copy> finishWith(Name apex, Parts before, byte[] last) {
+    StoredUpload begun = building.remove(before.folder());
+    return (begun == null ? upload(before) : begun).finishWith(apex, before.count(), last);
   }
 
   /** Keeps the staged parts, in place of any older copy. */
   void keep(long id, Head head, Stamp changed, long confirmedAt, Seals.Place place) {
     dropKept(id);
-    kept.put(id, new Kept(requireNonNull(staged.remove(id)), head, changed, confirmedAt, place));
+    Parts parts = requireNonNull(staged.remove(id));
+    building.remove(parts.folder());
+    kept.put(id, new Kept(parts, head, changed, confirmedAt, place));
+  }
+
+  @Nullable Parts staged(long id) {
+    return staged.get(id);
+  }
+
+  /** The zone's staged or kept parts that are in this folder. */
+  @Nullable Parts inFolder(long id, long folder) {
+    Kept whole = kept.get(id);
+    Parts parts =
+        whole != null && whole.parts().folder() == folder ? whole.parts() : staged.get(id);
+    return parts != null && parts.folder() == folder ? parts : null;
   }
 
   @Nullable Kept kept(long id) {
@@ -123,12 +161,11 @@ final class Copies {
   }
 
   private void delete(Parts parts) {
-    for (int index = 0; index < parts.count(); index++) {
-      store.delete(key(parts.folder(), index));
-    }
+    building.remove(parts.folder());
+    upload(parts).abandon(parts.count());
   }
 
-  private byte[] key(long folder, int index) {
-    return FeedTable.PARTS.key(origin).u64(folder).u32(index).toBytes();
+  private StoredUpload upload(Parts parts) {
+    return new StoredUpload(replica, FeedTable.PARTS.key(origin).u64(parts.folder()));
   }
 }

@@ -1,6 +1,8 @@
 package interisland.replication.feed;
 
+import interisland.base.health.Refusal;
 import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.state.CommandSeries;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -13,10 +15,10 @@ import interisland.zone.journal.Ledger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -80,7 +82,10 @@ final class CopyMaker {
   private final Supplier<@Nullable Feed> ownFeed;
   private final SortedSet<Long> small = new TreeSet<>();
   private final SortedSet<Long> large = new TreeSet<>();
-  private final Set<Long> underWay = new HashSet<>();
+
+  /** The zones whose copies are being made, each with the sequence of its copy. */
+  private final Map<Long, Long> underWay = new HashMap<>();
+
   private boolean smallBusy;
   private boolean largeBusy;
 
@@ -90,9 +95,15 @@ final class CopyMaker {
   }
 
   void request(long id) {
-    if (!underWay.contains(id) && !large.contains(id)) {
+    if (!underWay.containsKey(id) && !large.contains(id)) {
       small.add(id);
     }
+  }
+
+  /** Whether it is making a copy of the zone at this sequence or a later one. */
+  boolean isMaking(long id, long leastSequence) {
+    Long sequence = underWay.get(id);
+    return sequence != null && sequence >= leastSequence;
   }
 
   void lead() {
@@ -138,11 +149,10 @@ final class CopyMaker {
       return false;
     }
     List<Long> ids = batch.stream().map(encoding -> encoding.id).toList();
-    underWay.addAll(ids);
-    step(
+    batch.forEach(encoding -> underWay.put(encoding.id, encoding.zone.head().sequence()));
+    spool(
         own.epoch(),
         new ArrayDeque<>(batch),
-        new ArrayList<>(),
         applied -> {
           ids.forEach(underWay::remove);
           // Any that are still owed, whatever became of these copies, are made again.
@@ -155,25 +165,32 @@ final class CopyMaker {
     return true;
   }
 
-  private void step(long epoch, Deque<Encoding> left, List<Ended> ended, Consumer<Boolean> done) {
-    context.inBackground(
-        () -> nextMessage(epoch, left, ended).encode(),
-        message ->
-            context.propose(
-                new FeedCommand.Spool(message),
-                applied -> {
-                  if (applied
-                      && !left.isEmpty()
-                      && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
-                    step(epoch, left, ended, done);
-                  } else {
-                    done.accept(
-                        applied && context.replica().log().role() == ReplicatedLog.Role.LEADER);
-                  }
-                }));
+  /** The callback hears whether every copy is stored, and this node still leads. */
+  private void spool(long epoch, Deque<Encoding> left, Consumer<Boolean> done) {
+    var _ =
+        CommandSeries.propose(
+                context.replica(),
+                _ ->
+                    left.isEmpty() || !leads()
+                        ? null
+                        : new FeedCommand.Spool(nextMessage(epoch, left).encode()))
+            .whenComplete(
+                (_, failure) -> context.replica().loop().execute(() -> spooled(failure, done)));
   }
 
-  private FeedMessage nextMessage(long epoch, Deque<Encoding> left, List<Ended> ended) {
+  private void spooled(@Nullable Throwable failure, Consumer<Boolean> done) {
+    if (failure != null && !(failure instanceof Refusal)) {
+      throw new IllegalStateException("a full copy could not be made", failure);
+    }
+    done.accept(failure == null && leads());
+  }
+
+  private boolean leads() {
+    return context.replica().log().role() == ReplicatedLog.Role.LEADER;
+  }
+
+  private FeedMessage nextMessage(long epoch, Deque<Encoding> left) {
+    List<Ended> ended = new ArrayList<>();
     while (!left.isEmpty() && bytes(ended) < ENDS_BYTES) {
       FeedMessage.Part part = left.getFirst().next();
       if (!left.getFirst().isDone()) {
@@ -184,7 +201,7 @@ final class CopyMaker {
     FeedMessage.Sealed<Ended> sealed = Proofs.sign(context, epoch, Stamp.START, ended, Ended::leaf);
     SortedMap<Integer, FeedMessage.CopyEnd> ends = new TreeMap<>();
     sealed.items().forEach((leaf, each) -> ends.put(leaf, each.end()));
-    ended.clear();
+
     return new FeedMessage.CopyEnds(List.of(new FeedMessage.Sealed<>(sealed.seal(), ends)));
   }
 

@@ -9,8 +9,6 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seal;
 import interisland.zone.Zone;
-import interisland.zone.ZoneEditor;
-import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Ledger;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -57,8 +55,19 @@ final class CopyReceiver {
   }
 
   void apply(Feed feed, FeedMessage.Part part) {
-    long id = feed.catalog.require(part.id()).id();
-    feed.copies.stage(id, feed.copies.before(id, part.index(), feed::nextNumber), part.bytes());
+    Listing listing = feed.catalog.require(part.id());
+    long id = listing.id();
+    Copies.Parts parts =
+        feed.copies.stage(id, feed.copies.before(id, part.index(), feed::nextNumber), part.bytes());
+    if (feed.own) {
+      feed.touched.add(id); // its subscribers need not wait for the last part
+    }
+    // Only what comes straight from the origin is known to be its own before the seal.
+    if (feed.origin.equals(feed.state.upstream)
+        && feed.takes(listing.apex())
+        && (feed.held(id) == null || feed.state.refills.contains(id))) {
+      feed.copies.buildAhead(listing.apex(), parts);
+    }
   }
 
   void apply(Feed feed, FeedMessage.CopyEnds ends) {
@@ -147,16 +156,7 @@ final class CopyReceiver {
             ByteBuffer.wrap(before.hash()),
             ByteBuffer.wrap(last.bytes())),
         Ledger.Copy.class,
-        () -> {
-          ZoneEditor.Builder builder = context.editor().newBuilder(apex);
-          return () -> {
-            for (int index = 0; index < before.count(); index++) {
-              CopyCodec.decode(feed.copies.part(before, index), builder::add);
-            }
-            CopyCodec.decode(last.bytes(), builder::add);
-            return Ledger.Copy.of(builder.finish());
-          };
-        });
+        () -> feed.copies.finishWith(apex, before, last.bytes()));
   }
 
   private void keepForSubscribers(

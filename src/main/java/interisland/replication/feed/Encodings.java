@@ -50,7 +50,7 @@ final class Encodings {
       underWay.put(key, new ArrayList<>(List.of(taker)));
       context.inBackground(
           () -> {
-            byte[] message = plan.message().get().encode();
+            byte[] message = requireNonNull(plan.message()).get().encode();
             return new Encoded(message, Transport.digest(message));
           },
           encoded -> {

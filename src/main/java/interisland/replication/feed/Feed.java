@@ -269,7 +269,7 @@ final class Feed {
     carriedHeads =
         new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
     seals = new Seals(store, origin);
-    copies = new Copies(store, origin, seals);
+    copies = new Copies(context.replica(), origin, seals);
     wanted = new Choice(state.wanted);
     byte[] prefix = FeedTable.SUBSCRIBERS.key(origin).toBytes();
     store.scanPrefix(

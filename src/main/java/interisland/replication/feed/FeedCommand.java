@@ -101,6 +101,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
     }
   }
 
+  /** As {@link SendAlike}, with no message: its one move names a stored part of a full copy. */
+  record SendPart(Send send, SortedMap<String, Long> others) implements FeedCommand {}
+
   /** As {@link SendAlike}, with only the digest of a message that the transport keeps. */
   record SendKept(Send send, SortedMap<String, Long> others) implements FeedCommand {}
 

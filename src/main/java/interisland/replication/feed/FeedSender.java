@@ -280,7 +280,8 @@ final class FeedSender {
       boolean copyReady =
           spot.owesCopy()
               && !feed.state.forked.contains(id)
-              && Serving.copyFor(feed, zone, id, spot) != null;
+              && (Serving.copyFor(feed, zone, id, spot) != null
+                  || hasEarlyPart(feed, zone, id, spot));
       if (copyReady) {
         owedCopies.add(id);
       } else if (spot.owesCopy() && feed.own) {
@@ -483,12 +484,12 @@ final class FeedSender {
     long large = Cursor.NONE;
     long leastLeft = Long.MAX_VALUE;
     for (long id : owed) {
-      Copies.Kept kept = requireNonNull(feed.copies.kept(id));
       Cursor.Spot spot =
           planned.getOrDefault(id, requireNonNull(subscriber.cursors.get(id)).spot());
-      Copies.Parts parts = kept.parts();
-      if (parts.count() > 1 || parts.bytes() > SMALL_COPY_BYTES) {
-        long left = parts.bytes() * (parts.count() - nextPart(kept, spot)) / parts.count();
+      Copies.Kept kept = Serving.copyFor(feed, requireNonNull(feed.held(id)), id, spot);
+      Copies.Parts parts = partsOf(feed, id, kept);
+      if (kept == null || parts.count() > 1 || parts.bytes() > SMALL_COPY_BYTES) {
+        long left = parts.bytes() * (parts.count() - nextPart(parts, spot)) / parts.count();
         if (left < leastLeft) {
           leastLeft = left;
           large = id;
@@ -509,12 +510,14 @@ final class FeedSender {
     if (large == Cursor.NONE || !bulkDrained) {
       return null;
     }
-    Copies.Kept kept = requireNonNull(feed.copies.kept(large));
+
     Cursor.Spot spot =
         planned.getOrDefault(large, requireNonNull(subscriber.cursors.get(large)).spot());
-    int index = nextPart(kept, spot);
-    bytes = kept.parts().bytes() / kept.parts().count();
-    if (index == kept.parts().count() - 1) {
+    Copies.Kept kept = Serving.copyFor(feed, requireNonNull(feed.held(large)), large, spot);
+    Copies.Parts parts = partsOf(feed, large, kept);
+    int index = nextPart(parts, spot);
+    bytes = parts.bytes() / parts.count();
+    if (kept != null && index == parts.count() - 1) {
       moves.add(end(feed, large, kept, spot, proofs));
       return new Pipeline.Plan(
           SessionStream.BULK,
@@ -523,14 +526,26 @@ final class FeedSender {
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
     }
-    FeedMessage.Part part =
-        new FeedMessage.Part(large, index, feed.copies.part(kept.parts(), index));
-    moves.add(new FeedCommand.Move(large, spot, spot.withPart(kept.parts().folder(), index + 1)));
-    return new Pipeline.Plan(SessionStream.BULK, feed.state.version, moves, bytes, () -> part);
+
+    moves.add(new FeedCommand.Move(large, spot, spot.withPart(parts.folder(), index + 1)));
+    return new Pipeline.Plan(SessionStream.BULK, feed.state.version, moves, bytes, null);
   }
 
-  private static int nextPart(Copies.Kept kept, Cursor.Spot spot) {
-    return spot.folder() == kept.parts().folder() ? spot.part() : 0;
+  /** Whether a copy that is still being made has a stored part that is yet to be sent. */
+  private boolean hasEarlyPart(Feed feed, Zone zone, long id, Cursor.Spot spot) {
+    Copies.Parts parts =
+        feed.own && !feed.holdsBack(zone) && copyMaker.isMaking(id, spot.copyFrom())
+            ? feed.copies.staged(id)
+            : null;
+    return parts != null && nextPart(parts, spot) < parts.count();
+  }
+
+  private static Copies.Parts partsOf(Feed feed, long id, Copies.@Nullable Kept kept) {
+    return kept != null ? kept.parts() : requireNonNull(feed.copies.staged(id));
+  }
+
+  private static int nextPart(Copies.Parts parts, Cursor.Spot spot) {
+    return spot.folder() == parts.folder() ? spot.part() : 0;
   }
 
   private static FeedCommand.Move end(

@@ -528,6 +528,8 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
       case FeedCommand.SendKept(var send, var others) ->
           serving.sendKept(registry().follow(send.origin()), send, others);
+      case FeedCommand.SendPart(var send, var others) ->
+          serving.sendPart(registry().follow(send.origin()), send, others);
       case FeedCommand.SendAlike(var send, var others) ->
           serving.send(registry().follow(send.origin()), send, others);
     }

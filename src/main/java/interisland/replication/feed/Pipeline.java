@@ -25,7 +25,7 @@ final class Pipeline {
    * @param listTo the version of the zone list that the subscriber has afterwards
    * @param bytes about how long it will be
    * @param basis with the moves, all that decides what the message says. Null if that is not known
-   * @param message runs in the background
+   * @param message runs in the background. Null for a stored part of a copy, which each node has
    */
   record Plan(
       SessionStream lane,
@@ -33,13 +33,13 @@ final class Pipeline {
       List<FeedCommand.Move> moves,
       long bytes,
       @Nullable Object basis,
-      Supplier<FeedMessage> message) {
+      @Nullable Supplier<FeedMessage> message) {
     Plan(
         SessionStream lane,
         long listTo,
         List<FeedCommand.Move> moves,
         long bytes,
-        Supplier<FeedMessage> message) {
+        @Nullable Supplier<FeedMessage> message) {
       this(lane, listTo, moves, bytes, null, message);
     }
 

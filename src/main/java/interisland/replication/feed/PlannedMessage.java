@@ -72,6 +72,17 @@ final class PlannedMessage {
                 plan.moves(),
                 beatAt,
                 message);
+    if (plan.message() == null) {
+      context
+          .replica()
+          .loop()
+          .execute(
+              () -> {
+                command = () -> new FeedCommand.SendPart(send.apply(new byte[0]), others);
+                proposeInTurn();
+              });
+      return;
+    }
     encodings.encode(
         feed,
         plan,

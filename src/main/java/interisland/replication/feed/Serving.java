@@ -10,6 +10,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
@@ -267,6 +268,18 @@ final class Serving {
       }
     }
     subscriber.state.generation = feed.nextNumber();
+  }
+
+  /** See {@link FeedCommand.SendPart}. */
+  void sendPart(Feed feed, FeedCommand.Send send, Map<String, Long> others) {
+    FeedCommand.Move move = send.moves().getFirst();
+    Copies.Parts parts = feed.copies.inFolder(move.id(), move.to().folder());
+    if (parts == null) {
+      throw new Refusal(Refusal.Reason.CONFLICT, "the copy is no longer kept");
+    }
+    int index = move.to().part() - 1;
+    var part = new FeedMessage.Part(move.id(), index, feed.copies.part(parts, index));
+    send(feed, send.with(part.encode()), others);
   }
 
   /** See {@link FeedCommand.SendKept}. */

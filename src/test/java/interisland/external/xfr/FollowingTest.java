@@ -12,6 +12,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.ZoneInfo;
+import interisland.zone.journal.PackedPart;
+import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Step;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -150,7 +152,8 @@ class FollowingTest {
   /** One of two parts. */
   private static UpstreamCommand part(Source source, long series, int index, String add) {
     ByteWriter delta = new ByteWriter();
-    new Delta(Rig.soa(EARTH, 2), List.of(), records(add)).write(delta);
+    Rig.soa(EARTH, 2).write(delta);
+    PackedPart.write(delta, new Pieces.Part(List.of(), records(add)), null);
     return new UpstreamCommand.Part(
         new UpstreamCommand.Advance(source, 1, delta.toBytes(), 0), series, index, index == 1);
   }

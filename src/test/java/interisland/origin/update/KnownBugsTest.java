@@ -3,7 +3,6 @@ package interisland.origin.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.base.codec.ByteWriter;
 import interisland.base.store.MemoryStore;
 import interisland.base.store.Store;
 import interisland.base.time.Scheduler;
@@ -54,10 +53,8 @@ class KnownBugsTest {
         IntStream.range(0, 100)
             .mapToObj(i -> new Rr(Name.of(part + "-" + i + ".earth."), 731, 60, new byte[1000]))
             .toList();
-    ByteWriter bytes = new ByteWriter();
-    new Transaction(APEX, List.of(), adds).write(bytes);
-    assertThat(propose(new UpdateCommand.Part(upload, part, false, bytes.toBytes())))
-        .isEqualTo(part + 1);
+    byte[] bytes = new Transaction(APEX, List.of(), adds).toPart(null);
+    assertThat(propose(new UpdateCommand.Part(upload, part, false, bytes))).isEqualTo(part + 1);
   }
 
   private Object propose(Command<List<Object>> command) {

@@ -2,7 +2,6 @@ package interisland.origin.update;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
@@ -69,9 +68,8 @@ class LargeVerdictTest {
         if (sent == parts.size()) {
           step.run();
         }
-        ByteWriter part = new ByteWriter();
-        parts.get(index).write(part);
-        next = give(new UpdateCommand.Part(id, index, index == parts.size() - 1, part.toBytes()));
+        byte[] part = parts.get(index).toPart(null);
+        next = give(new UpdateCommand.Part(id, index, index == parts.size() - 1, part));
       }
       return (Applied) next;
     }

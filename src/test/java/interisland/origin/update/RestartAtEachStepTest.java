@@ -2,7 +2,6 @@ package interisland.origin.update;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
 import interisland.base.store.Disk;
 import interisland.base.store.RocksDisk;
@@ -241,9 +240,8 @@ class RestartAtEachStepTest {
         IntStream.range(0, part == PARTS ? 0 : CHILDREN_A_PART)
             .mapToObj(i -> new Rr(Name.of(part + "-" + i + "." + POOL), Type.A, 60, new byte[4]))
             .toList();
-    ByteWriter bytes = new ByteWriter();
-    new Transaction(APEX, List.of(), children).write(bytes);
-    var _ = propose(new UpdateCommand.Part(upload, part, part == PARTS, bytes.toBytes()));
+    byte[] bytes = new Transaction(APEX, List.of(), children).toPart(null);
+    var _ = propose(new UpdateCommand.Part(upload, part, part == PARTS, bytes));
   }
 
   private Object propose(Command<List<Object>> command) {

@@ -3,7 +3,6 @@ package interisland.origin.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
@@ -489,9 +488,8 @@ class UpdaterTest {
     for (int sent = 0; sent < 20 && next instanceof Integer index; sent++) {
       var _ = updater.apply(List.of(add("small" + sent + ".earth. 1 TXT x")));
       scheduler.runFor(1500);
-      ByteWriter part = new ByteWriter();
-      add("part" + index + ".earth. 1 TXT x").write(part);
-      var command = new UpdateCommand.Part((Long) id, index, index == 3, part.toBytes());
+      byte[] part = add("part" + index + ".earth. 1 TXT x").toPart(null);
+      var command = new UpdateCommand.Part((Long) id, index, index == 3, part);
       next = replica.await(replica.state.propose(command)).getFirst();
     }
     assertThat(next).isInstanceOf(Applied.class);

@@ -26,8 +26,9 @@ class ZoneAssemblyTest {
           }
         };
     Zone zone = ZoneFiles.parse("earth. 60 SOA a. b. 1 1 1 1 1\nearth. 60 NS a.", "earth.");
-    ZoneAssembly assembly = new ZoneAssembly(starved, null);
-    assembly.add(CopyCodec.encode(zone).next(), true);
+    ZoneAssembly assembly = new ZoneAssembly(zone.apex(), starved, null, Runnable::run);
+    assembly.add(CopyCodec.encode(zone)::next);
+    assembly.close();
     assembly.help();
     assertThatThrownBy(assembly::result).isSameAs(lack);
   }

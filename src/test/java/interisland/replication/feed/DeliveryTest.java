@@ -9,6 +9,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -17,6 +19,7 @@ import interisland.zone.journal.Draft;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,26 @@ class DeliveryTest {
           return false;
         },
         millis);
+  }
+
+  @Test
+  void theFirstPartsOfACopyLeaveBeforeItsLastIsMade() {
+    sea.awaitEqual("earth", earth, mars);
+    int kept = keptCopies();
+    earth.add("big.earth", 200_000);
+    BooleanSupplier begun =
+        () -> sea.network.sent.stream().anyMatch(sent -> sent.channel() == Transport.Channel.COPY);
+    assertThat(sea.scheduler.runUntil(begun, 60_000)).isTrue();
+    assertThat(keptCopies()).isEqualTo(kept);
+    sea.awaitEqual("big.earth", earth, mars);
+    assertThat(keptCopies()).isEqualTo(kept + 1);
+  }
+
+  private int keptCopies() {
+    return new StoredMap<>(
+            earth.replica.state.store(), FeedTable.COPIES.key("earth"), Copies.Kept.class)
+        .keys()
+        .size();
   }
 
   @Test

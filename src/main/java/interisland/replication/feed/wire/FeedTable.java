@@ -18,7 +18,7 @@ public enum FeedTable {
   MARKS(9),
   COPIES(10),
   STAGINGS(11),
-  PARTS(12),
+  PARTS(Keyspace.FILED),
   PARKED(13),
   FLOORS(14),
 
