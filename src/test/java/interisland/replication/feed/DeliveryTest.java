@@ -23,6 +23,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest {
   private final Archipelago sea = new Archipelago("earth-mars");
@@ -39,15 +41,24 @@ class DeliveryTest {
         millis);
   }
 
-  @Test
-  void theFirstPartsOfACopyLeaveBeforeItsLastIsMade() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstPartsOfACopyLeaveBeforeItsLastIsMade(boolean makerRestarts) {
     sea.awaitEqual("earth", earth, mars);
     int kept = keptCopies();
     earth.add("big.earth", 200_000);
     BooleanSupplier begun =
-        () -> sea.network.sent.stream().anyMatch(sent -> sent.channel() == Transport.Channel.COPY);
+        () -> {
+          earth.feeds.lead(); // here a whole copy is made between two of the leader's own turns
+          return sea.network.sent.stream()
+              .anyMatch(sent -> sent.channel() == Transport.Channel.COPY);
+        };
     assertThat(sea.scheduler.runUntil(begun, 60_000)).isTrue();
     assertThat(keptCopies()).isEqualTo(kept);
+    earth.edit("big.earth");
+    if (makerRestarts) {
+      earth.restart();
+    }
     sea.awaitEqual("big.earth", earth, mars);
     assertThat(keptCopies()).isEqualTo(kept + 1);
   }
