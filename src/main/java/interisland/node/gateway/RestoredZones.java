@@ -29,7 +29,7 @@ final class RestoredZones {
   /** Refuses an operator's serial for a zone that the island does not number. */
   static void check(IslandState state, Map<Name, Integer> chosen) {
     Set<Name> unknown = new TreeSet<>(chosen.keySet());
-    for (Zone zone : whole(state)) {
+    for (Zone zone : chosen.isEmpty() ? List.<Zone>of() : whole(state)) {
       if (unknown.remove(zone.apex()) && !SerialGuard.isNumberedBy(state.island(), zone)) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
@@ -49,7 +49,7 @@ final class RestoredZones {
     IslandState state = made.state();
     Leaps leaps = new Leaps(state, made.ledger());
     OwnSerials serials = new OwnSerials(state, made.ledger());
-    leaps.restore(leap);
+    long now = leaps.restore(leap);
     List<Renewed> renewed =
         whole(state).stream()
             .map(
@@ -57,7 +57,7 @@ final class RestoredZones {
                   Integer given = chosen.get(zone.apex());
                   // An outdated zone is never served, and must stay the version that a deed names.
                   boolean frozen = given == null && made.suffixes().isOutdated(zone.apex());
-                  int next = frozen ? serial(zone) : leaps.renew(zone, given);
+                  int next = frozen ? serial(zone) : leaps.renew(zone, given, now);
                   // A primary must confirm the zone that follows it, and a signer sign it anew.
                   boolean waits =
                       !SerialGuard.isNumberedBy(state.island(), zone)

@@ -14,7 +14,11 @@ import interisland.origin.serial.Restored.Reached;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,20 +45,19 @@ public final class Leaps {
    * ceiling. The ceilings stay as they are, so that a later restore passes this life too.
    *
    * @param leap the operator's distance, in place of the ceilings; or 0
+   * @return the ceilings' time, for {@link #renew}
    */
-  public void restore(int leap) {
-    for (Zone zone : serials.ownZones()) {
-      serials.change(zone.apex(), record -> record.line = serials.lineOf(zone, record));
-    }
+  public long restore(int leap) {
+    Map<Name, Zone> unvisited = new LinkedHashMap<>();
+    serials.ownZones().forEach(zone -> unvisited.put(zone.apex(), zone));
     IslandSerials island = IslandSerials.read(state);
     long now = Math.max(state.time() + island.lead, state.elapsed() + island.shift);
     boolean unbounded = island.backups == Backups.UNBOUNDED;
-    ApexSerials.forEach(
-        store,
+    BiConsumer<Name, ApexSerials> passing =
         (apex, record) -> {
-          Zone zone = serials.own(apex);
+          Zone zone = unvisited.remove(apex);
           OptionalInt last = serials.serialAt(apex);
-          Line line = record.line;
+          Line line = zone == null ? record.line : serials.lineOf(zone, record);
           if (zone == null && record.ending != null) {
             Reached reached = new Reached(last.orElseThrow(), serials.lastEpoch(apex, record));
             record.restored = new Restored(state.epoch(), reached, null);
@@ -66,7 +69,9 @@ public final class Leaps {
                 leap > 0 || unbounded || (zone != null && OwnSerials.isFollowed(zone));
           }
           record.write(store, apex);
-        });
+        };
+    ApexSerials.forEach(store, passing);
+    List.copyOf(unvisited.keySet()).forEach(apex -> passing.accept(apex, new ApexSerials()));
     island.unknown = pass(island.unknown, island.unknown.floor(), leap, unbounded, now);
     island.backups = Backups.TAKEN;
     island.shift = now - state.elapsed();
@@ -77,6 +82,7 @@ public final class Leaps {
     island.pending = null;
     island.awaitsBackup = false;
     island.write(store);
+    return island.now(state);
   }
 
   private static Line pass(Line line, long reached, int leap, boolean unbounded, long now) {
@@ -93,8 +99,7 @@ public final class Leaps {
    *
    * @param chosen the operator's serial, or null
    */
-  public int renew(Zone zone, @Nullable Integer chosen) {
-    IslandSerials island = IslandSerials.read(state);
+  public int renew(Zone zone, @Nullable Integer chosen, long now) {
     ApexSerials record = ApexSerials.read(store, zone.apex());
     Line line = requireNonNull(record.line);
     int serial = serialOf(zone);
@@ -105,7 +110,7 @@ public final class Leaps {
         throw expired(zone.apex());
       }
       long target = chosen == null ? line.floor() : height + Line.distance(serial, chosen);
-      line = line.withFloor(Line.NO_FLOOR).skippingTo(target, island.now(state));
+      line = line.withFloor(Line.NO_FLOOR).skippingTo(target, now);
       record.sentWhole |= chosen != null;
       if (zone.whole() && Admission.isSigned(zone)) {
         record.line = line.withFloor(Math.max(target, height + 1));

@@ -122,6 +122,9 @@ public final class Holdings {
   }
 
   void removeUnless(Name apex, Predicate<Name> kept) {
+    if (count.get() == 0) {
+      return;
+    }
     Page.walk(
         store,
         prefix(apex),
