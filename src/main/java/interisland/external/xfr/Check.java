@@ -225,7 +225,7 @@ final class Check {
         zone.primary(),
         address -> {
           heap.release();
-          TransferReader reader = new TransferReader(zone.apex(), from, heap);
+          TransferReader reader = new TransferReader(zone.apex(), from, heap, replica.background());
           return client.stream(address, query, reader::read).thenApply(_ -> reader.result());
         });
   }

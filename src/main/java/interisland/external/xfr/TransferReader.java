@@ -10,12 +10,13 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.Strays;
 import interisland.origin.zones.HeapShare;
+import interisland.origin.zones.IncomingZone;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,10 +53,11 @@ final class TransferReader {
   private final Name apex;
   private final OptionalInt from;
   private final HeapShare.Lease heap;
+  private final Executor background;
   private final List<Delta> deltas = new ArrayList<>();
   private final Strays strays = new Strays();
   private @Nullable Rr opening;
-  private @Nullable ZoneBuilder builder;
+  private @Nullable IncomingZone builder;
 
   /** Non-null while a delta's deletions are read. */
   private @Nullable List<Rr> deletes;
@@ -64,7 +66,8 @@ final class TransferReader {
   private long bytes;
 
   /** {@code from} is an IXFR's serial, and empty for an AXFR. */
-  TransferReader(Name apex, OptionalInt from, HeapShare.Lease heap) {
+  TransferReader(Name apex, OptionalInt from, HeapShare.Lease heap, Executor background) {
+    this.background = background;
     this.heap = heap;
     this.apex = apex;
     this.from = from;
@@ -134,7 +137,7 @@ final class TransferReader {
 
   private void readWhole(Rr soa, Rr record, boolean isSoa) {
     if (builder == null) {
-      builder = ZoneBuilder.admitting(apex);
+      builder = new IncomingZone(apex, background);
       builder.add(soa);
     }
     if (!isSoa) {
@@ -142,7 +145,7 @@ final class TransferReader {
       requireWithin(bytes, MAX_WHOLE_BYTES);
       builder.add(record);
     } else if (record.sameData(soa)) {
-      result = new Whole(builder.finishForReading());
+      result = new Whole(builder.finish());
     } else {
       throw unsound(
           "the transfer opened at serial %s and closed at %s"

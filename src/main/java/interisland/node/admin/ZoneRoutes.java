@@ -112,7 +112,7 @@ public final class ZoneRoutes implements RouteGroup {
     long bound = boundOrUsual(call);
     boolean hide = call.flag("hide");
     requireRoom();
-    ZoneText received = ZoneUpload.read(call, apex);
+    ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
     Base base = base(call, received);
@@ -219,7 +219,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean force = call.flag("force");
     boolean dryRun = call.flag("dry_run");
     boolean hidden = call.flag("hidden");
-    ZoneText received = ZoneUpload.read(call, apex);
+    ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone file = received.zone();
     Base base = base(call, received);
     for (int attempt = 1; ; attempt++) {

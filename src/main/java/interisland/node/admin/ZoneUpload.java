@@ -8,9 +8,9 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.zones.IncomingZone;
 import interisland.serve.http.Call;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneText;
 import java.io.DataInputStream;
@@ -19,6 +19,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -76,14 +77,17 @@ public final class ZoneUpload {
     part.clear();
   }
 
-  static ZoneText read(Call call, Name apex) throws IOException {
+  static ZoneText read(Call call, Name apex, Executor background) throws IOException {
     String format = call.parameter("format").orElse("text");
     if (!format.equals("text") && !format.equals("records")) {
       throw new Refusal(Refusal.Reason.INVALID, "'format' must be text or records");
     }
     if (format.equals("records")) {
       call.hold(2L * MAX_PART_BYTES);
-      return new ZoneText(readRecords(new DataInputStream(call.body()), apex), false, null);
+      return new ZoneText(
+          readRecords(new DataInputStream(call.body()), new IncomingZone(apex, background)),
+          false,
+          null);
     }
     ZoneText text = ZoneFiles.parseText(call.bytes(MAX_TEXT_BYTES), "body");
     Zone zone = text.zone();
@@ -94,8 +98,7 @@ public final class ZoneUpload {
     return text;
   }
 
-  private static Zone readRecords(DataInputStream in, Name apex) throws IOException {
-    ZoneBuilder builder = ZoneBuilder.admitting(apex);
+  private static Zone readRecords(DataInputStream in, IncomingZone builder) throws IOException {
     try {
       for (int length = in.readInt(), count = 0; length != 0; length = in.readInt()) {
         if (length < 0 || length > MAX_PART_BYTES || ++count > MAX_PARTS) {
@@ -110,6 +113,6 @@ public final class ZoneUpload {
     } catch (MalformedException | EOFException e) {
       throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole zone: " + e);
     }
-    return builder.finishForReading();
+    return builder.finish();
   }
 }

@@ -171,9 +171,31 @@ final class Entries {
         }
       } else {
         append(next);
+        size += appendPlainRun();
       }
     }
     throw new IOException("the record is over 1 MiB long; is a parenthesis not closed?");
+  }
+
+  /** Takes at once the buffered bytes that can only go on with a word. Returns how many. */
+  private int appendPlainRun() {
+    int stop = at;
+    while (stop < end && isPlain(buffer[stop])) {
+      stop++;
+    }
+    int count = stop - at;
+    if (wordLength + count > word.length) {
+      word = Arrays.copyOf(word, 2 * (wordLength + count));
+    }
+    System.arraycopy(buffer, at, word, wordLength, count);
+    wordLength += count;
+    at = stop;
+    return count;
+  }
+
+  /** Blanks, quotes and parentheses all come before the asterisk. */
+  private static boolean isPlain(byte next) {
+    return next >= '*' && next <= '~' && next != ';' && next != '\\';
   }
 
   private void readEscape() throws IOException {

@@ -34,7 +34,7 @@ class LargeTransferTest {
 
     public static void main(String[] arguments) {
       TransferReader reader =
-          new TransferReader(Rig.EARTH, OptionalInt.of(1), new HeapShare().lease());
+          new TransferReader(Rig.EARTH, OptionalInt.of(1), new HeapShare().lease(), Runnable::run);
       Message request = Message.newQuery(Rig.soa(Rig.EARTH, 1).toDnsjava());
       List<Rr> records = Rig.records(2, 1, 2);
       try {

@@ -36,7 +36,7 @@ class TransferReaderTest {
     Message request =
         new DnsClient(new ScriptedDialer(), Clock.systemUTC()).newQuery(Rig.EARTH, Type.AXFR);
     TransferReader reader =
-        new TransferReader(Rig.EARTH, OptionalInt.empty(), new HeapShare().lease());
+        new TransferReader(Rig.EARTH, OptionalInt.empty(), new HeapShare().lease(), Runnable::run);
     List<Rr> stream = Stream.of(2, 3, 5, 4, 2).map(PIECES::get).toList();
     assertThat(reader.read(ScriptedDialer.reply(request, Rcode.NOERROR, stream))).isTrue();
     assertThat(((TransferReader.Whole) reader.result()).zone().names())
@@ -45,7 +45,8 @@ class TransferReaderTest {
     List<Rr> bad = Rig.records(3, "earth. 60 NS ns.test.", "*.earth. 60 NS ns.test.", 3);
     assertThatThrownBy(
             () ->
-                new TransferReader(Rig.EARTH, OptionalInt.empty(), new HeapShare().lease())
+                new TransferReader(
+                        Rig.EARTH, OptionalInt.empty(), new HeapShare().lease(), Runnable::run)
                     .read(ScriptedDialer.reply(request, Rcode.NOERROR, bad)))
         .hasMessageContaining("*.earth. is a wildcard");
   }
@@ -56,7 +57,7 @@ class TransferReaderTest {
     Message request =
         new DnsClient(new ScriptedDialer(), Clock.systemUTC()).newQuery(Rig.EARTH, Type.IXFR);
     TransferReader reader =
-        new TransferReader(Rig.EARTH, OptionalInt.of(1), new HeapShare().lease());
+        new TransferReader(Rig.EARTH, OptionalInt.of(1), new HeapShare().lease(), Runnable::run);
     List<Rr> stream = Stream.concat(Stream.of(2), picks.stream()).map(PIECES::get).toList();
     int read = 0;
     try {

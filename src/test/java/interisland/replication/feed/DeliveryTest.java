@@ -64,6 +64,7 @@ class DeliveryTest {
   }
 
   private int keptCopies() {
+    earth.feeds.flush();
     return new StoredMap<>(
             earth.replica.state.store(), FeedTable.COPIES.key("earth"), Copies.Kept.class)
         .keys()
