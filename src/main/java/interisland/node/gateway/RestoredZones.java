@@ -66,10 +66,10 @@ final class RestoredZones {
                   return new Renewed(zone.apex(), serial(zone), next);
                 })
             .toList();
-    made.outside().renumber(zone -> leaps.renew(zone, null));
+    made.outside().renumber(zone -> leaps.renew(zone, null, now));
     Zone overrides = Overrides.zone(state.zones().snapshot());
     if (overrides != null) {
-      Overrides.advance(state.zones(), leaps.renew(overrides, null));
+      Overrides.advance(state.zones(), leaps.renew(overrides, null, now));
     }
     return renewed;
   }
