@@ -1,5 +1,7 @@
 package interisland.replication.partial;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.LeaderTask;
@@ -442,7 +444,8 @@ public final class Partials implements StateModule<PartialCommand> {
           answering.answer(
               answer.island(), resolver, writer -> writer.writeInBulk(answer.maxBytes()));
       case PartialCommand.Mark _ -> subscriptions.markMore();
-      case PartialCommand.Drop drop -> drop.names().forEach(held -> letGo(held, true));
+      case PartialCommand.Drop drop ->
+          holdings.forEach(drop.names(), holding -> letGo(holding, true));
       case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
         int serial = new SerialLimits(replica).nextOfOverrides();
         FormerOverrides.note(replica, name);
@@ -468,7 +471,7 @@ public final class Partials implements StateModule<PartialCommand> {
       Holdings.Holding holding = holdings.get(held);
       if (holding != null && now - holding.usedAt() > Holdings.IDLE_MS) {
         holdings.put(held, holding.origin(), now);
-        letGo(held, false);
+        letGo(requireNonNull(holdings.get(held)), false);
       }
     }
   }
@@ -479,11 +482,11 @@ public final class Partials implements StateModule<PartialCommand> {
         || Overrides.has(replica.zones().snapshot(), held.name());
   }
 
-  private void letGo(HeldName held, boolean ordered) {
-    Holdings.Holding holding = holdings.get(held);
-    if (holding != null && !holding.origin().equals(replica.island())) {
+  private void letGo(Holdings.Holding holding, boolean ordered) {
+    HeldName held = holding.held();
+    if (!holding.origin().equals(replica.island())) {
       asking.expiry.letGo(holding, ordered);
-    } else if (holding != null && (ordered || !isNeeded(held))) {
+    } else if (ordered || !isNeeded(held)) {
       resolver.unused(held.apex(), held.name());
     }
   }

@@ -9,7 +9,10 @@ import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.zone.ZoneRules;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +107,22 @@ public final class Holdings {
     store.put(
         key(holding.held),
         new Holding(holding.held, holding.usedAt, holding.origin, stage).value());
+  }
+
+  /** Visits the rows of those names that have one. Neighbours are read in one scan. */
+  public void forEach(List<HeldName> names, Consumer<Holding> visitor) {
+    Map<HeldName, Holding> near = new HashMap<>();
+    if (!names.isEmpty()) {
+      Page.read(store, key(names.getFirst()), Store.after(PREFIX), names.size()).rows().stream()
+          .map(Holding::of)
+          .forEach(holding -> near.put(holding.held(), holding));
+    }
+    for (HeldName held : names) {
+      Holding holding = near.containsKey(held) ? near.remove(held) : get(held);
+      if (holding != null) {
+        visitor.accept(holding);
+      }
+    }
   }
 
   public void remove(HeldName held) {
