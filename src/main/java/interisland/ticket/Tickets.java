@@ -53,6 +53,9 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   private static final int RESERVE_SHARES = 100;
 
+  /** Enough for the names of one full reply. */
+  private static final int SLICES_A_RELEASE = 2;
+
   private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = TicketTable.SETTINGS.key().toBytes();
 
@@ -345,7 +348,7 @@ public final class Tickets implements StateModule<TicketCommand> {
       byte[] fingerprint = ticketStore().ids.fingerprint(application);
       if (ticketStore().latest(application, fingerprint) == null) {
         Question question = application.question();
-        add(application, fingerprint, false, partials.lookUp(question.name(), question.type()));
+        add(application, fingerprint, false, partials.outline(question.name(), question.type()));
       }
     }
     return List.of();
@@ -361,7 +364,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private Issued issue(TicketRequest application, boolean diskNearlyFull) {
     TicketStore ticketStore = ticketStore();
     Question question = application.question();
-    Answer answer = partials.lookUp(question.name(), question.type());
+    Answer answer = partials.outline(question.name(), question.type());
     // The miss was seen in an earlier view, and its reply may have come since.
     boolean missed = question.isMissedBy(answer, replica.island());
     byte[] fingerprint = ticketStore.ids.fingerprint(application);
@@ -440,7 +443,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private void hasten(String id) {
     Ticket ticket = ticketStore().find(id);
     if (ticket != null && !ticket.answered()) {
-      Answer answer = partials.lookUp(ticket.question().name(), ticket.question().type());
+      Answer answer = partials.outline(ticket.question().name(), ticket.question().type());
       if (!ticket.question().isMissedBy(answer, replica.island())) {
         partials.pin(answer);
         loaded().resolution.answer(ticket, false);
@@ -449,7 +452,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   }
 
   private void refetch(Name name, int type) {
-    Answer answer = partials.lookUp(name, type);
+    Answer answer = partials.outline(name, type);
     if (answer.status() == Answer.Status.MISS) {
       partials.want(answer.last(), type, false);
     }
@@ -521,6 +524,14 @@ public final class Tickets implements StateModule<TicketCommand> {
       refusals.arrived(name, arrival, replica.elapsed());
       if (arrival == Arrival.REPLY) {
         refetcher.replied(name);
+      }
+    }
+
+    /** Answering at once spares a log entry, and the wakes never reach the store. */
+    @Override
+    public void released() {
+      for (int i = 0; i < SLICES_A_RELEASE && loaded().resolution.isDue(); i++) {
+        apply(new TicketCommand.Resolve());
       }
     }
 

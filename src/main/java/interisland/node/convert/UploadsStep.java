@@ -10,8 +10,8 @@ final class UploadsStep implements Step {
 
   @Override
   public void rewrite(Format4 old, Conversion next) {
-    next.moveTable(old, Keyspace.OWN_ZONES, PARTS_OF_FILES, Keyspace.FILED);
-    next.moveTable(old, Keyspace.UPSTREAM, PARTS_FROM_PRIMARIES, Keyspace.FILED);
+    next.moveTable(old, Keyspace.OWN_ZONES, PARTS_OF_FILES, Keyspace.FILED_BRIEFLY);
+    next.moveTable(old, Keyspace.UPSTREAM, PARTS_FROM_PRIMARIES, Keyspace.FILED_BRIEFLY);
     next.moveTable(old, Keyspace.FEED, PARTS_OF_COPIES, Keyspace.FILED);
   }
 }

@@ -35,7 +35,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   public static final long MAX_STALE_AFTER_MS = Duration.ofDays(36_500).toMillis();
 
   private static final int UPLOADS = 0;
-  private static final int PARTS = Keyspace.FILED;
+  private static final int PARTS = Keyspace.FILED_BRIEFLY;
   static final int LOADED = 5;
   static final int NO_UPDATES = 6;
 

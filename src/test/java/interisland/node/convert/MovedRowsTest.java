@@ -58,7 +58,8 @@ class MovedRowsTest {
           (keyspace, table) -> {
             for (Page.Row row : made.old().table(keyspace, table)) {
               int indexAt = row.key().length - Integer.BYTES;
-              ByteWriter prefix = keyspace.key(Keyspace.FILED).raw(row.key(), 2, indexAt - 2);
+              int filed = keyspace == Keyspace.FEED ? Keyspace.FILED : Keyspace.FILED_BRIEFLY;
+              ByteWriter prefix = keyspace.key(filed).raw(row.key(), 2, indexAt - 2);
               StoredUpload upload = new StoredUpload(made.island().state(), prefix);
               assertThat(upload.part(Wire.u32(row.key(), indexAt))).isEqualTo(row.value());
               assertThat(made.store().get(row.key())).isNull();

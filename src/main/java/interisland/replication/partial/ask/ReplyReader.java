@@ -273,7 +273,7 @@ final class ReplyReader {
         origin.forget(section.apex(), item.name());
       }
       if (item.asked()) {
-        boolean moved = hasMoved(origin, item.name());
+        boolean moved = hasMoved(origin, item.name()) || lists.inquire(item.name());
         denied |= !moved && !isStillIts(origin, item.name());
         settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
       }
@@ -475,12 +475,12 @@ final class ReplyReader {
     if (item.verdict() == null) {
       holdings.remove(held);
     } else if (added || item.asked()) {
-      holdings.put(held, origin.island, replica.elapsed());
-    }
-    if (item.verdict() != null) {
-      if (item.asked()) {
+      boolean settled = holdings.put(held, origin.island, replica.elapsed());
+      if (item.asked() && !settled) {
         expiry.fetched(held);
       }
+    }
+    if (item.verdict() != null) {
       Name target = ReplyWriter.target(item);
       if (target != null) {
         expiry.useTarget(target);
