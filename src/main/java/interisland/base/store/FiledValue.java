@@ -35,7 +35,11 @@ public record FiledValue(long file, long offset, int length, int checksum, int p
 
   /** The value, given the bytes that lie at this place. */
   public byte[] plain(byte[] stored) {
-    return plainLength == length ? stored : Compression.decompress(stored, plainLength);
+    return isCompressed() ? Compression.decompress(stored, plainLength) : stored;
+  }
+
+  public boolean isCompressed() {
+    return plainLength != length;
   }
 
   public static FiledValue read(ByteReader in) {

@@ -40,6 +40,11 @@ public record Effects(
   /** A filed value is only copied, which is this many times quicker than redoing other bytes. */
   private static final int FILED_BYTES_A_BYTE = 8;
 
+  /**
+   * The same for a value that must be expanded, and compressed again, however small it is stored.
+   */
+  private static final int COMPRESSED_BYTES_A_BYTE = 2;
+
   public static Effects of(
       long cluster,
       long from,
@@ -150,7 +155,11 @@ public record Effects(
   private long weightOfFrame() {
     ByteReader in = contents();
     int writes = in.skip(in.count(in.remaining()));
-    return length + WEIGHT_OF_A_WRITE * NotedWrites.count(bytes, writes, in.position());
+    long weight = length + WEIGHT_OF_A_WRITE * NotedWrites.count(bytes, writes, in.position());
+    for (FiledValue value : values) {
+      weight += value.isCompressed() ? value.plainLength() / COMPRESSED_BYTES_A_BYTE : 0;
+    }
+    return weight;
   }
 
   ByteBuffer frame() {

@@ -60,6 +60,7 @@ class FilingStoreTest {
 
     Effects made =
         Effects.of(1, 0, new Mark(1, 1, List.of()), List.of(place), new ByteWriter(), new byte[0]);
+    assertThat(made.ownWeight()).isGreaterThan(value.length / 2);
     byte[] message = Arrays.copyOf(made.bytes(), made.size());
     place.copy(working, message, made.length());
     assertThat(Effects.parse(1, message).getFirst().copyValues().getFirst()).isEqualTo(value);
