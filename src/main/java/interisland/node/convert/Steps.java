@@ -25,6 +25,7 @@ final class Steps {
           new PlacesStep(), //
           new LocalNamesStep(), //
           new VersionsStep(), //
+          new BatchesStep(),
           new RelayStep());
 
   private Steps() {}
