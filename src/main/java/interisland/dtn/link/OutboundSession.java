@@ -293,7 +293,8 @@ final class OutboundSession {
   Frame.Spare spare(Window window, boolean endless) {
     return stripes.repair(
         endless
-            && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+            && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size(),
+        window.bitsPerSecond());
   }
 
   /** The latest symbols and reports are known to be still in a queue. */

@@ -22,18 +22,34 @@ final class StripeEncoder {
    */
   private static final double STAGGER = 0.7;
 
+  /**
+   * The first repairs cover only the oldest symbols, and each reaches at least so many further. So
+   * the receiver applies the start of a backlog while the rest is repaired.
+   */
+  private static final int MIN_STRIDE = 10;
+
+  /** About how fast a gateway applies a backlog. On a thin link, the repairs keep up with that. */
+  private static final long APPLIED_BITS_PER_S = 20_000_000;
+
   private final int session;
   private final Span span;
   private int shift;
   private long turn;
+
+  /** No repair has covered the symbols from this one on. */
+  private long front;
 
   StripeEncoder(int session, Span span) {
     this.session = session;
     this.span = span;
   }
 
-  /** The span must not be empty, nor have gaps. */
-  Frame.Spare repair(boolean staggered) {
+  /**
+   * The span must not be empty, nor have gaps.
+   *
+   * @param staggered whether there is time to make good some symbols ahead of the others
+   */
+  Frame.Spare repair(boolean staggered, long bitsPerSecond) {
     long size = span.size();
     while (size > (long) MAX_STRIPE << shift) {
       shift++;
@@ -41,11 +57,14 @@ final class StripeEncoder {
     while (shift > 0 && size < (long) MIN_STRIPE << shift) {
       shift--;
     }
-    while (staggered && isSkipped()) {
+    long stride = Math.max(MIN_STRIDE, APPLIED_BITS_PER_S / bitsPerSecond);
+    long reached = Math.max(front + stride, span.start() + ((long) MIN_STRIPE << shift));
+    front = staggered ? Math.min(span.end(), reached) : span.end();
+    while (staggered && front == span.end() && isSkipped()) {
       turn++;
     }
     long start = span.start() + Math.floorMod(turn - span.start(), 1 << shift);
-    int count = (int) Math.ceilDiv(span.end() - start, 1 << shift);
+    int count = (int) Math.ceilDiv(front - start, 1 << shift);
     int seed = (int) (turn++ >> shift) & Frame.Spare.MAX_SEED;
     BitSet terms = Frame.Repair.terms(start >> shift, count, seed);
     Sum sum = new Sum();

@@ -75,11 +75,11 @@ class CodeTest {
         inbound.source(new Frame.Source(1, first + i, first, symbol), 0);
       }
       if (random.nextInt(500) == 0) {
-        inbound.spare(encoder.repair(true), 0, 0); // of fewer stripes
+        inbound.spare(encoder.repair(true, 2_000_000), 0, 0); // of fewer stripes
       }
     }
     for (int i = 0; i < to - from + 20 + count / 8; i++) {
-      inbound.spare((Frame.Spare) Frame.read(encoder.repair(false).toBytes()), 0, 0);
+      inbound.spare((Frame.Spare) Frame.read(encoder.repair(false, 2_000_000).toBytes()), 0, 0);
     }
     assertThat(got).hasSize(count);
     got.forEach((sequence, symbol) -> assertThat(symbol).isEqualTo(span.get(sequence)));

@@ -34,6 +34,15 @@ class CatchUpTest {
   }
 
   @Test
+  void theStartOfABacklogIsAppliedWhileItsEndIsRepaired() {
+    Conjunction run = new Conjunction(8, loss(0.05, 1), Noise.NONE, 1);
+    run.space.run(OPENS + 70 * SECOND);
+    run.space.spareShare = 0;
+    double arrived = run.catchUp();
+    assertThat(run.applied()).isLessThan(arrived + 2).isLessThan(65);
+  }
+
+  @Test
   void aFailoverAtBothEndsCostsSecondsAndNoRoundTrip() {
     Conjunction run = new Conjunction(2, loss(0.05, 50), loss(0.05, 50), 3);
     run.space.run(OPENS + 30 * SECOND);
