@@ -11,13 +11,14 @@ import java.util.Optional;
 /** A Bundle Protocol version 7 bundle (RFC 9171). Nobody changes its arrays. */
 public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock) {
   /** The most that {@link #of} adds to a payload under 64 KiB, with node numbers of 32 bits. */
-  public static final int MAX_OVERHEAD_BYTES = 72;
+  public static final int MAX_OVERHEAD_BYTES = 67;
 
   private static final int MAX_EXTENSIONS = 32;
   private static final int EXPEDITED = 2;
 
   /**
-   * The smallest bundle that is checked throughout: no extensions and no reports.
+   * The smallest bundle: no extensions, no reports, and no CRC of the payload, which must check
+   * itself.
    *
    * @param unixMs its creation time
    */
@@ -34,7 +35,7 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
         new Primary(
             0, Crc.CRC16, destination, source, Endpoint.NONE, created, sequence, lifetimeMs, 0, 0),
         List.of(),
-        new Block(Block.PAYLOAD, 1, 0, Crc.CRC32C, payload));
+        new Block(Block.PAYLOAD, 1, 0, Crc.NONE, payload));
   }
 
   /** This bundle with ION's block for the highest class of service, which other agents pass on. */

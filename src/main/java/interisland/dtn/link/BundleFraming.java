@@ -150,6 +150,10 @@ final class BundleFraming {
     byte[] tag = Arrays.copyOfRange(payload, length, payload.length);
     Predicate<Topology> fails = known -> !known.keyring().checkMac(from, payload, 0, length, tag);
     if (fails.test(topology)) {
+      if (topology.keyring().namesListedKeys(from, tag)) {
+        deleted("its payload is damaged or forged", now);
+        return Optional.empty();
+      }
       doubts.accept(
           new Doubt(
               from,

@@ -23,7 +23,7 @@ public record Packet(
     long topic,
     int hops,
     byte[] sealed) {
-  public static final int MAX_BYTES = 1360;
+  public static final int MAX_BYTES = 1365;
   public static final int LOWEST_PRIORITY = 7;
 
   /** That of the streams' acknowledgements. */

@@ -221,6 +221,11 @@ public final class Keyring {
     return false;
   }
 
+  /** Whether a MAC from that party claims two keys with which we can check it. */
+  public boolean namesListedKeys(String from, byte[] mac) {
+    return mac.length == MAC_BYTES && !inward(from, mac).isEmpty();
+  }
+
   /** Names the two keys now used towards that party: the first four bytes of a seal or a MAC. */
   public int keyIds(String to) {
     List<PublicPartyKey> theirs = keysOf(to);

@@ -28,6 +28,6 @@ class TsharkIT {
             Wireshark.run(
                 folder,
                 "tshark -r out.pcapng -T fields -e bpv7.primary.dst_uri -e bpv7.crc_status"))
-        .containsExactly("ipn:300.1\t1,1", "ipn:300.1\t1,1", "ipn:300.1\t1,1");
+        .containsExactly("ipn:300.1\t1", "ipn:300.1\t1", "ipn:300.1\t1");
   }
 }

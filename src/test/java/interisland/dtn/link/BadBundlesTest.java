@@ -65,7 +65,7 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
     assertThat(alarms.active()).isEmpty();
 
     assertThat(link.receive(damaged)).isEmpty();
-    assertThat(alarms.active()).singleElement().asString().contains("3 bundles", "CRC is wrong");
+    assertThat(alarms.active()).singleElement().asString().contains("3 bundles", "damaged");
   }
 
   @Test

@@ -37,7 +37,7 @@ class TcpclTsharkIT {
         .containsExactly(7, 7, 1, 1, 2, 2, 1, 2, 5, 5);
     assertThat(field("tcpcl.v4.sess_init.nodeid_data")).containsExactly("ipn:4.0", "ipn:2.0");
     assertThat(field("bpv7.primary.src_uri")).containsExactly("ipn:4.1", "ipn:2.1");
-    assertThat(field("bpv7.crc_status")).containsExactly("1", "1", "1", "1");
+    assertThat(field("bpv7.crc_status")).containsExactly("1", "1");
     // Every payload that Wireshark cannot look into draws this one.
     assertThat(field("_ws.expert.message")).isSubsetOf("Unknown type code");
   }
