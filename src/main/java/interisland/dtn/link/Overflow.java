@@ -24,6 +24,9 @@ final class Overflow {
 
   private static final long LEAST_GAIN_MS = 1000;
 
+  /** A flow that has paused for so long has ended, however much it sent. */
+  private static final long LULL_MS = 60_000;
+
   private Routes routes;
   private Route quickest;
   private Predicate<Leg> closed;
@@ -61,7 +64,8 @@ final class Overflow {
 
   /** The quickest way has been found afresh. */
   void renew(Routes routes, Route quickest, Predicate<Leg> closed, long now) {
-    leastLoad = chosen.isPresent() && sentSinceRenewal >= rate * (now - renewedAt) ? chosenFor : 0;
+    boolean flowing = chosen.isPresent() && now - lastUsedAt < LULL_MS;
+    leastLoad = flowing && sentSinceRenewal >= rate * (now - renewedAt) ? chosenFor : 0;
     onward = quickest.legs().equals(this.quickest.legs()) ? onward : 0;
     this.routes = routes;
     this.quickest = quickest;
