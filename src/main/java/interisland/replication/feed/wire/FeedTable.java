@@ -29,7 +29,7 @@ public enum FeedTable {
   LINEAGES(42),
   PRELUDES(50),
   UNSTAMPED_VERSIONS(51),
-  LESSONS(60);
+  LESSONS(Keyspace.FILED + 12);
 
   private final int code;
 
