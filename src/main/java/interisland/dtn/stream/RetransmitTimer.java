@@ -317,7 +317,7 @@ final class RetransmitTimer {
     if (trip == null || trip.start != start || !trip.outlook.equals(outlook)) {
       trip = new Trip(outlook, start, outlook.roundTrip(lane.previous(), island, start));
     }
-    return trip.end.stream().anyMatch(end -> end + StreamLeader.ackPause(end - start) < latest)
+    return trip.end.stream().anyMatch(end -> end + AckPace.pause(end - start) < latest)
         && !mayBeQueued(batch, streams, outlook, clock.now());
   }
 

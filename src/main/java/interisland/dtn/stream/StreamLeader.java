@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamLeader {
   private static final long ACK_REAL_MS = 500;
-  private static final long MAX_ACK_PAUSE_MS = 60_000;
   private static final long REMINDER_REAL_MS = 500;
 
   /** With many islands, the timers are looked at a millisecond less often for each, up to this. */
@@ -38,7 +37,7 @@ final class StreamLeader {
   private final LeaderTask deliveries;
   private final LeaderTask acks;
   private final LeaderTask resends;
-  private final Map<String, Long> nextAckAt = new HashMap<>();
+  private final Map<String, AckPace> paces = new HashMap<>();
   private final Map<String, Watch> watches = new HashMap<>();
   private final ClockSteps steps;
   private long remindedAt;
@@ -59,11 +58,6 @@ final class StreamLeader {
     acks = new LeaderTask(replica, this::acks);
     resends = new LeaderTask(replica, this::resend);
     remindedAt = replica.loop().nanos();
-  }
-
-  /** Acknowledgements only free the sender's outbox, so on a long way they are few. */
-  static long ackPause(long roundTripMs) {
-    return Math.min(MAX_ACK_PAUSE_MS, roundTripMs / 16);
   }
 
   void lead() {
@@ -90,15 +84,17 @@ final class StreamLeader {
     long least = replica.clock().during(ACK_REAL_MS);
     List<String> due = new ArrayList<>();
     for (PeerStreams them : correspondents.owedAck()) {
-      long wait = nextAckAt.getOrDefault(them.island, now) - now;
+      AckPace pace = paces.get(them.island);
       if (correspondents.needsAck(them)
-          && (wait <= 0 || wait > least + MAX_ACK_PAUSE_MS)
+          && (pace == null || pace.isDue(them, now))
           && link.queued(new CustodyQueue(StreamState.ACK_PRIORITY, them.island, replica.island()))
               == 0
           && link.room(them.island, StreamState.ACK_PRIORITY) > 0) {
         long back =
             topology.get().routes().roundTrip(replica.island(), them.island, now).orElse(now);
-        nextAckAt.put(them.island, now + Math.max(least, ackPause(back - now)));
+        boolean direct = topology.get().routes().plan().isSpur(replica.island(), them.island);
+        long pause = Math.max(least, AckPace.pause(back - now));
+        paces.put(them.island, new AckPace(them, now, pause, direct));
         due.add(them.island);
       }
     }

@@ -136,8 +136,10 @@ class BundleTest {
     Endpoint far = Endpoint.ipn(0xffffffffL, 1);
     assertThat(Bundle.of(far, far, Long.MAX_VALUE, -1, -1, new byte[60_000]).encode().length)
         .isLessThanOrEqualTo(60_000 + Bundle.MAX_OVERHEAD_BYTES);
-    for (int bit = 0; bit < ours(PLAIN).encode().length * 8; bit++) {
-      byte[] bytes = ours(PLAIN).encode();
+    Block checked = new Block(Block.PAYLOAD, 1, 0, Crc.CRC32C, PLAIN);
+    byte[] whole = new Bundle(ours(PLAIN).primary(), List.of(), checked).encode();
+    for (int bit = 0; bit < whole.length * 8; bit++) {
+      byte[] bytes = whole.clone();
       bytes[bit / 8] ^= (byte) (1 << bit % 8);
       assertThatThrownBy(() -> Bundle.decode(bytes)).isInstanceOf(MalformedException.class);
     }

@@ -69,6 +69,18 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
   }
 
   @Test
+  void everyBitOfAPayloadIsChecked() {
+    byte[] sound = probe(NOW);
+    int end = sound.length - 1;
+    for (int bit = 8 * (end - Bundle.decode(sound).payload().length); bit < 8 * end; bit++) {
+      byte[] damaged = sound.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThat(link.receive(damaged)).isEmpty();
+    }
+    assertThat(link.receive(sound)).isPresent();
+  }
+
+  @Test
   void aBundleForAnotherNodeIsNotDelivered() {
     byte[] payload = Bundle.decode(probe(NOW)).payload();
     LongFunction<byte[]> to =

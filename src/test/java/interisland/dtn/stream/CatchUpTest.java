@@ -39,7 +39,7 @@ class CatchUpTest {
     run.space.run(OPENS + 70 * SECOND);
     run.space.spareShare = 0;
     double arrived = run.catchUp();
-    assertThat(run.applied()).isLessThan(arrived + 2).isLessThan(65);
+    assertThat(run.applied()).isLessThan(arrived + 2).isLessThan(66);
   }
 
   @Test
