@@ -25,8 +25,6 @@ interface Model {
           bytes(Column.INDEX, 2),
           bytes(Column.ADDRESS_MASK, 1),
           bytes(Column.ADDRESS_HIGH, 1),
-          bytes(Column.ADDRESS_SUBNET, 0),
-          bytes(Column.ADDRESS_HOST, 0),
           bytes(Column.NUMBERS, 3),
           bytes(Column.LENGTH, 1));
 
