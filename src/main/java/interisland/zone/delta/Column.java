@@ -31,9 +31,16 @@ enum Column {
 
   /** Where the byte of an address goes, by its distance from the address's last byte. */
   static Column ofAddressByte(int length, int index) {
-    if (length == 4) {
-      return index == 3 ? ADDRESS_HOST : index == 2 ? ADDRESS_SUBNET : ADDRESS_HIGH;
-    }
-    return index >= 14 ? ADDRESS_HOST : index == 7 ? ADDRESS_SUBNET : ADDRESS_HIGH;
+    return index >= firstHostByte(length)
+        ? ADDRESS_HOST
+        : index == subnetByte(length) ? ADDRESS_SUBNET : ADDRESS_HIGH;
+  }
+
+  static int subnetByte(int addressLength) {
+    return addressLength == 4 ? 2 : 7;
+  }
+
+  static int firstHostByte(int addressLength) {
+    return addressLength == 4 ? 3 : 14;
   }
 }

@@ -24,6 +24,12 @@ final class Guesses {
 
   static final int PLAIN_DATA = 8;
 
+  /**
+   * In a record's kind: its data is a target, one TXT string, or an address that differs from the
+   * expected one only in its subnet and host. They share a flag, since the reader knows the type.
+   */
+  static final int USUAL_DATA = 16;
+
   /** Anchors, from which a name is spelled. A higher value drops labels from a name just seen. */
   static final int HELD_NAME = 0;
 

@@ -11,6 +11,7 @@ import interisland.zone.Node;
 import interisland.zone.Records;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * Reads what {@link ScriptWriter} wrote, once and in order. Any bytes give either some edits or a
@@ -174,7 +175,11 @@ public final class ScriptReader {
     } else if ((kind & Guesses.PLAIN_DATA) != 0) {
       copy(Guesses.dataColumn(type), in(Column.LENGTH).count(MAX_DATA_BYTES));
     } else if (Guesses.addressLength(type) > 0) {
-      address(guesses.address(type), Guesses.addressLength(type));
+      address(guesses.address(type), Guesses.addressLength(type), (kind & Guesses.USUAL_DATA) != 0);
+    } else if (type == Type.TXT) {
+      int length = in(Column.TEXT).u8();
+      int from = in(Column.TEXT).skip(length);
+      edits.append(fields(Column.TEXT), from - 1, from + length);
     } else {
       copy(Column.NUMBERS, Guesses.targetOffset(type));
       var _ = spell(held, edits.bytes(), edits.name(edit));
@@ -187,10 +192,13 @@ public final class ScriptReader {
     edits.append(fields(column), from, from + length);
   }
 
-  private void address(byte[] guess, int length) {
-    for (int mask = in(Column.ADDRESS_MASK).count(0xffff) & ~(-1 << length);
-        mask != 0;
-        mask &= mask - 1) {
+  private void address(byte[] guess, int length, boolean usual) {
+    if (usual) {
+      guess[Column.subnetByte(length)] ^= (byte) in(Column.ADDRESS_SUBNET).u8();
+    }
+    int differing =
+        usual ? -1 << Column.firstHostByte(length) : in(Column.ADDRESS_MASK).count(0xffff);
+    for (int mask = differing & ~(-1 << length); mask != 0; mask &= mask - 1) {
       int i = Integer.numberOfTrailingZeros(mask);
       guess[i] = (byte) (guess[i] + in(Column.ofAddressByte(length, i)).u8());
     }

@@ -13,6 +13,7 @@ import interisland.zone.Records;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * Writes transactions as scripts: edits stated against what the receiver holds. A held name is its
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * {@link ScriptReader} mirrors it step for step.
  */
 public final class ScriptWriter {
+  private static final int SHORT_LABEL_BYTES = 7;
+
   private final Columns out = new Columns();
   private final Edits edits = new Edits();
   private final Guesses guesses = new Guesses(edits);
@@ -72,7 +75,7 @@ public final class ScriptWriter {
     Name previous = soa.owner();
     for (int edit = existing; edit < edits.count(); edit++) {
       Name owner = edits.owner(edit);
-      guesses.near(name(held, owner, previous));
+      guesses.near(name(held, owner, owner, previous));
       previous = owner;
       out.get(Column.COUNTS)
           .varint(Records.count(edits.bytes(), edits.adds(edit), edits.end(edit)));
@@ -145,14 +148,17 @@ public final class ScriptWriter {
   /** Writes a record's data, and returns what that adds to its kind. */
   private int data(Held held, Name owner, int type, byte[] data) {
     if (data.length > 0 && data.length == Guesses.addressLength(type)) {
-      address(data, guesses.address(type));
-      return 0;
+      return address(data, guesses.address(type));
     }
     Name target = target(type, data);
     if (target != null) {
       out.get(Column.NUMBERS).raw(data, 0, data.length - target.length());
-      var _ = name(held, target, owner);
-      return 0;
+      var _ = name(held, target, longestAnchor(target, owner), owner);
+      return Guesses.USUAL_DATA;
+    }
+    if (type == Type.TXT && data.length > 0 && data.length == 1 + (data[0] & 0xff)) {
+      out.get(Column.TEXT).raw(data);
+      return Guesses.USUAL_DATA;
     }
     out.get(Column.LENGTH).varint(data.length);
     out.get(Guesses.dataColumn(type)).raw(data);
@@ -173,21 +179,45 @@ public final class ScriptWriter {
     }
   }
 
-  private void address(byte[] address, byte[] guess) {
+  private int address(byte[] address, byte[] guess) {
     int mask = 0;
     for (int i = 0; i < address.length; i++) {
-      if (address[i] != guess[i]) {
-        mask |= 1 << i;
+      mask |= address[i] == guess[i] ? 0 : 1 << i;
+    }
+    int subnet = Column.subnetByte(address.length);
+    int host = Column.firstHostByte(address.length);
+    boolean usual = (mask & ~(1 << subnet) & ~(-1 << host)) == 0;
+    if (usual) {
+      out.get(Column.ADDRESS_SUBNET).u8(address[subnet] ^ guess[subnet]);
+    } else {
+      out.get(Column.ADDRESS_MASK).varint(mask);
+    }
+    for (int i = 0; i < address.length; i++) {
+      if (usual ? i >= host : address[i] != guess[i]) {
         out.get(Column.ofAddressByte(address.length, i)).u8(address[i] - guess[i]);
       }
     }
-    out.get(Column.ADDRESS_MASK).varint(mask);
+    return usual ? Guesses.USUAL_DATA : 0;
   }
 
-  /** Spells a name from its longest known suffix, and gives the entry there, if it is held. */
-  private @Nullable Node name(Held held, Name name, Name near) {
+  /** A few letters before a suffix of the owner, such as "www", cost less than a tag. */
+  private static Name longestAnchor(Name target, Name owner) {
+    for (Name suffix = target; target.length() - suffix.length() <= SHORT_LABEL_BYTES; ) {
+      if (owner.isWithin(suffix)) {
+        return suffix;
+      }
+      suffix = suffix.parent();
+    }
+    return target;
+  }
+
+  /**
+   * Spells a name from the first suffix that is known, of this one and its ancestors. Gives the
+   * entry there, if it is held.
+   */
+  private @Nullable Node name(Held held, Name name, Name suffix, Name near) {
     Name apex = held.soa().owner();
-    Name anchor = name;
+    Name anchor = suffix;
     Node node = null;
     for (; ; anchor = anchor.parent()) {
       if (anchor.equals(apex) || anchor.isRoot()) {

@@ -25,7 +25,7 @@ final class ShapeModel implements Model {
   private static final int NEW_NAME = 256;
 
   private static final int MANY = 15;
-  private static final int NO_KIND = 16;
+  private static final int NO_KIND = 31;
 
   private final BusyTags tags = new BusyTags();
   private final Frequencies heldTable = new Frequencies(256);
@@ -112,7 +112,7 @@ final class ShapeModel implements Model {
         adds = number(counts, countTable, 1);
       }
       int kind = additions(adds, both, note & 0xff);
-      tags.putBack(coder, at, both << 8 | (adds == 0 ? note & 0xff : 1 + (kind & 0xf)), adds == 0);
+      tags.putBack(coder, at, both << 8 | (adds == 0 ? note & 0xff : 1 + (kind & 0x1f)), adds == 0);
     }
 
     /** Gives the kind of the last. */
@@ -120,9 +120,9 @@ final class ShapeModel implements Model {
       int kind = NO_KIND;
       for (int left = count; left > 0; left--) {
         int context = (shape << 2 | Math.min(left, 3)) << 5 | (kind & 0x1f);
-        kind = kinds.code(coder, kindTable.given(context << 5 | kindBefore).given(0));
+        kind = kinds.code(coder, kindTable.given(context << 6 | kindBefore).given(0));
         if ((kind & Guesses.OTHER_TYPE) != 0) {
-          var _ = number(types, typeTable, (context >> 5) << 4 | (kind & 0xc));
+          var _ = number(types, typeTable, (context >> 5) << 5 | (kind & 0x1c));
         }
         if ((kind & Guesses.OTHER_TTL) != 0) {
           var _ = number(ttls, ttlTable, 0);
