@@ -134,6 +134,7 @@ final class OutboundSession {
       Deque<byte[]> symbols = upTo(last, custody, Span.MAX_SYMBOLS);
       span.dropBelow(last.end() - symbols.size());
       symbols.forEach(symbol -> span.add(span.end(), symbol));
+      stripes.coverAll();
     }
   }
 

@@ -72,6 +72,11 @@ final class StripeEncoder {
     return new Frame.Spare(session, start, shift, count, seed, sum.lengths(), sum.padded());
   }
 
+  /** An earlier sender may have repaired the oldest symbols, so none comes before the others. */
+  void coverAll() {
+    front = span.end();
+  }
+
   private boolean isSkipped() {
     long round = turn >> shift;
     double weight = 1 / (1 + STAGGER * (turn - (round << shift)) / (1 << shift));
