@@ -27,11 +27,15 @@ final class BusyTags {
 
   private static final int UNITS = 12;
 
+  /** The last so many on a shelf may be likelier, as a small zone's transactions come together. */
+  private static final int RECENT = 8;
+
   /** It is short, since the busy names climb from shelf to shelf. */
   private static final int MEMORY = 256;
 
   private final Frequencies shelfTable = new Frequencies(SHELVES, MEMORY);
   private final int[] stepOdds = new int[LEFT * UNITS];
+  private final int[] recentOdds = new int[SHELVES];
   private final long[][] shelves = new long[SHELVES][0];
   private final int[] sizes = new int[SHELVES];
 
@@ -113,7 +117,11 @@ final class BusyTags {
     int apart = shelf == UNKNOWN ? 0 : 1;
     int size = shelf == UNKNOWN ? TAGS : sizes[shelf];
     Field.require(to - from <= size);
-    for (int at = from, floor = 0; at < to; at++) {
+    int floor = 0;
+    if (shelf != UNKNOWN && size > RECENT * RECENT && to - from <= RECENT) {
+      floor = coder.bit(placeOf(from) >= size - RECENT, recentOdds, shelf) ? size - RECENT : 0;
+    }
+    for (int at = from; at < to; at++) {
       int left = to - at;
       floor += step(coder, placeOf(at) - floor, size - floor - apart * (left - 1), left);
       spots[at] = shelf * TAGS + floor;

@@ -24,7 +24,10 @@ import org.xbill.DNS.Type;
 /** Changes that cost far more than their size. */
 class HeavyChangesTest {
   private static final Name APEX = Name.of("earth.");
-  private static final Name POOL = Name.of("pool.earth.");
+
+  /** An alias of a shorter name would spell it, and so be light. */
+  private static final Name POOL = Name.of("large-pool.earth.");
+
   private static final int SEGMENT_BYTES = 320_000;
   private static final int HEAVY_PIECES = 100;
   private static final List<Rr> POOL_RECORDS =
