@@ -149,6 +149,8 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   public void silent(String party) {
     Peer peer = peers.get(party);
     if (peer != null) {
+      // The kernel would keep a dead connection for a quarter of an hour.
+      firstSession(party).filter(session -> !session.isTwoWay()).ifPresent(Session::close);
       Collections.rotate(peer.sessions, -1);
     } else {
       datagrams.silent(party);
@@ -161,6 +163,15 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       ConvergenceLayer.super.sendPaid(party, bundle, answer, paid);
     } else {
       datagrams.sendPaid(party, bundle, answer, paid);
+    }
+  }
+
+  @Override
+  public void search(String party, byte[] probe, BooleanSupplier paid) {
+    if (peers.containsKey(party)) {
+      ConvergenceLayer.super.search(party, probe, paid);
+    } else {
+      datagrams.search(party, probe, paid);
     }
   }
 
@@ -225,8 +236,12 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   private void begun(String party, Peer peer, Session session) {
     add(party, peer, session);
-    unanswered.add(session);
-    greet(party, session, FIRST_GREETING_MS);
+    if (session.isTwoWay()) {
+      unanswered.add(session);
+      greet(party, session, FIRST_GREETING_MS);
+    } else {
+      greeting.apply(party).forEach(session::send);
+    }
   }
 
   private void add(String party, Peer peer, Session session) {
