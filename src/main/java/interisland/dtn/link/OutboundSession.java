@@ -134,6 +134,7 @@ final class OutboundSession {
       Deque<byte[]> symbols = upTo(last, custody, Span.MAX_SYMBOLS);
       span.dropBelow(last.end() - symbols.size());
       symbols.forEach(symbol -> span.add(span.end(), symbol));
+      stripes.coverAll();
     }
   }
 
@@ -293,7 +294,8 @@ final class OutboundSession {
   Frame.Spare spare(Window window, boolean endless) {
     return stripes.repair(
         endless
-            && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size());
+            && window.bytesLeft(window.startMs()) / BundleFraming.MAX_PACKET_BYTES > span.size(),
+        window.bitsPerSecond());
   }
 
   /** The latest symbols and reports are known to be still in a queue. */
