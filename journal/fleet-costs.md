@@ -47,7 +47,7 @@ A plan of up to 32 contacts still travels whole, so that one order replaces all 
 Three more things grew with the fleet. Each statement went back to the neighbour that gave it. A new site was sent every earlier join. And if headquarters holds the suffix above its sites, its zone list names them all, and went whole at each join.
 A join of that kind now costs 2,355 bytes at 60 sites and 2,352 at 3, of which 1 KiB is the deed's padded papers. An order's routine parts also share one signature and one save.
 
-**Not done: nothing for a site that need not know.** A site must know a suffix to tell a miss from `REFUSED`, so putting the news off would refuse names that exist. A way is to mark the sites' common parent as an area whose unknown names miss and are asked of
+**Nothing for a site that need not know** came [later](directory-excerpts.md). A site must know a suffix to tell a miss from `REFUSED`, so putting the news off would refuse names that exist. A way is to mark the sites' common parent as an area whose unknown names miss and are asked of
 headquarters, which then sends its log. It also needs that log sent when an unknown site first writes, and a rule for key rotations, which now wait for every party. A join costs a site as much as two minutes of heartbeats.
 
 ## A change is stored once
@@ -76,6 +76,6 @@ Acknowledgements, reports and flights are still logged for each site. So the wri
 
 ## What is left
 
-- A thin link is found silent only after the time of 60 packets, which is five minutes at 2.4 kbit/s. Until then single edits are written for it, and all must be sent again. In a run with a cut of three minutes, sites at 2.4 and 9.6 kbit/s were current 304 and 85 s after their return. Faster ones took 2 to 5 s.
+- A thin link is found silent only after the time of 60 packets, which is five minutes at 2.4 kbit/s. Until then single edits are written for it, and all must be sent again. In a run with a cut of three minutes, sites at 2.4 and 9.6 kbit/s were current 304 and 85 s after their return. Faster ones took 2 to 5 s. That is [mended](thin-links.md).
 - A join indexes the whole directory again on the state loop. In the simulation at 2,000 sites, that held the loop for 0.3 s, and a change to all sites for up to 0.14 s.
 - Each silent site raises its own alarms, and each is logged.

@@ -10,18 +10,27 @@ import interisland.federation.trust.Keyring;
  * What one party's directory says to another's, in one packet.
  *
  * @param life the sender's. It rises whenever the sender may have forgotten something
+ * @param readerLife the only life of the receiver in which it may be read, or 0 for any. A batch
+ *     that leaves out what the receiver had is of no use once that has lost its state
  */
-record Notice(long life, Body body) {
+record Notice(long life, long readerLife, Body body) {
   static final int PIECE_BYTES = Packet.MAX_BYTES - Keyring.SEAL_OVERHEAD_BYTES - 64;
 
   /** The statements of one batch, compressed, come to about 20 MB at most. */
   static final int MAX_FRAGMENTS = 16_384;
 
+  Notice(long life, Body body) {
+    this(life, 0, body);
+  }
+
   /** The kinds of notice. */
   sealed interface Body {}
 
-  /** Part of the batch that holds the sender's log after one position, up to another. */
-  record Piece(long from, long to, int index, int count, byte[] bytes) implements Body {}
+  /**
+   * Part of the batch that holds the sender's log after one position, up to another. Two batches of
+   * the same stretch can differ, so a check of the whole tells them apart.
+   */
+  record Piece(long from, long to, int check, int index, int count, byte[] bytes) implements Body {}
 
   /** The sender has read the receiver's log, as of that life, up to this position. */
   record Ack(long theirLife, long position) implements Body {}
@@ -40,12 +49,13 @@ record Notice(long life, Body body) {
   }
 
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().varint(life);
+    ByteWriter out = new ByteWriter().varint(life).varint(readerLife);
     switch (body) {
       case Piece fragment ->
           out.u8(0)
               .varint(fragment.from())
               .varint(fragment.to())
+              .u32(fragment.check())
               .varint(fragment.index())
               .varint(fragment.count())
               .sized(fragment.bytes());
@@ -59,14 +69,15 @@ record Notice(long life, Body body) {
 
   static Notice read(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    long life = in.varint();
     return new Notice(
-        life,
+        in.varint(),
+        in.varint(),
         switch (in.u8()) {
           case 0 ->
               new Piece(
                   in.varint(),
                   in.varint(),
+                  in.u32(),
                   in.count(MAX_FRAGMENTS - 1),
                   in.count(MAX_FRAGMENTS),
                   in.sized());

@@ -20,6 +20,7 @@ import interisland.dtn.link.MulticastSplitter;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Progress;
+import interisland.dtn.link.PulseTurns;
 import interisland.dtn.link.Topology;
 import interisland.dtn.link.Transit;
 import interisland.federation.Federation;
@@ -34,6 +35,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -73,6 +75,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
   private Consumer<Packet> noticeReader = _ -> {};
+  private BiConsumer<String, String> transitWatcher = (_, _) -> {};
   private boolean loaded;
   private @Nullable StreamLeader dispatcher;
   private boolean takingOver;
@@ -156,12 +159,12 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
-  public void pulse(String to, Channel channel, String about, byte[] message) {
+  public void pulse(String to, Channel channel, String about, long staleAfterMs, byte[] message) {
     if (message.length > MAX_PULSE_BYTES) {
       throw new IllegalArgumentException("a pulse of " + message.length + " bytes is too long");
     }
     if (topology().knows(about)) {
-      mail.pulse(to, channel, topology().number(about), message);
+      mail.pulse(to, channel, PulseTurns.topic(topology().number(about), staleAfterMs), message);
     }
   }
 
@@ -199,6 +202,12 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     return them != null
         && Bottleneck.isFull(
             routes.get(), replica.island(), them, correspondents.all(), channel, replica.clock());
+  }
+
+  @Override
+  public boolean isRationed(String to) {
+    Link link = linkTo(to, Channel.REPLY);
+    return link != null && link.isRationed(to);
   }
 
   @Override
@@ -285,6 +294,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       @Override
       public void listen(Consumer<Packet> reader) {
         noticeReader = reader;
+      }
+
+      @Override
+      public void watchTransit(BiConsumer<String, String> watcher) {
+        transitWatcher = watcher;
       }
 
       @Override
@@ -464,6 +478,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     for (MulticastPacket.Addressee addressee : multicastPacket.addressees()) {
       if (topology().name(addressee.number()).filter(replica.island()::equals).isEmpty()) {
         others.add(addressee);
+        transitWatcher.accept(
+            topology().name(multicastPacket.label().source()).orElse(""),
+            topology().name(addressee.number()).orElse(""));
       } else if (multicastPacket.sharedPayload().length > 0) {
         mail.receive(multicastPacket.label().source(), multicastPacket.sharedPayload());
       } else if (multicastPacket.label().isNotice()) {

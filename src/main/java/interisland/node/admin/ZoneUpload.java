@@ -8,9 +8,9 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.zones.IncomingZone;
 import interisland.serve.http.Call;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneText;
 import java.io.DataInputStream;
@@ -18,7 +18,9 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
@@ -30,39 +32,62 @@ public final class ZoneUpload {
   /** About 10 GB of records. */
   static final int MAX_PARTS = 10_000;
 
+  private static final int USUAL_PART_BYTES = MAX_PART_BYTES / 2;
+
+  /** Gives a zone's records. If it throws, the body has no end, and a node refuses it. */
+  public interface Source {
+    void forEach(Consumer<Rr> records);
+
+    static Source of(Zone zone) {
+      return records -> {
+        records.accept(requireNonNull(zone.soa()));
+        zone.recordsInAnyOrder().forEach(batch -> batch.toList().forEach(records));
+      };
+    }
+  }
+
   private ZoneUpload() {}
 
   /** Writes parts of whole records, each after its length, and then a zero. */
-  public static void write(Zone zone, OutputStream body) throws IOException {
+  public static void write(Source records, OutputStream body) throws IOException {
     DataOutputStream out = new DataOutputStream(body);
     ByteWriter part = new ByteWriter();
-    requireNonNull(zone.soa()).write(part);
-    for (List<Rr> records : zone.recordsInAnyOrder()) {
-      for (Rr record : records) {
-        if (part.size() > MAX_PART_BYTES / 2) {
-          flush(part, out);
-        }
-        record.write(part);
-      }
+    try {
+      records.forEach(
+          record -> {
+            if (part.size() > USUAL_PART_BYTES) {
+              flush(part, out);
+            }
+            record.write(part);
+          });
+      flush(part, out);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
-    flush(part, out);
     out.writeInt(0);
   }
 
-  private static void flush(ByteWriter part, DataOutputStream out) throws IOException {
-    out.writeInt(part.size());
-    out.write(part.toBytes());
+  private static void flush(ByteWriter part, DataOutputStream out) {
+    try {
+      out.writeInt(part.size());
+      out.write(part.array(), 0, part.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     part.clear();
   }
 
-  static ZoneText read(Call call, Name apex) throws IOException {
+  static ZoneText read(Call call, Name apex, Executor background) throws IOException {
     String format = call.parameter("format").orElse("text");
     if (!format.equals("text") && !format.equals("records")) {
       throw new Refusal(Refusal.Reason.INVALID, "'format' must be text or records");
     }
     if (format.equals("records")) {
       call.hold(2L * MAX_PART_BYTES);
-      return new ZoneText(readRecords(new DataInputStream(call.body()), apex), false, null);
+      return new ZoneText(
+          readRecords(new DataInputStream(call.body()), new IncomingZone(apex, background)),
+          false,
+          null);
     }
     ZoneText text = ZoneFiles.parseText(call.bytes(MAX_TEXT_BYTES), "body");
     Zone zone = text.zone();
@@ -73,8 +98,7 @@ public final class ZoneUpload {
     return text;
   }
 
-  private static Zone readRecords(DataInputStream in, Name apex) throws IOException {
-    ZoneBuilder builder = ZoneBuilder.admitting(apex);
+  private static Zone readRecords(DataInputStream in, IncomingZone builder) throws IOException {
     try {
       for (int length = in.readInt(), count = 0; length != 0; length = in.readInt()) {
         if (length < 0 || length > MAX_PART_BYTES || ++count > MAX_PARTS) {
@@ -89,6 +113,6 @@ public final class ZoneUpload {
     } catch (MalformedException | EOFException e) {
       throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole zone: " + e);
     }
-    return builder.finishForReading();
+    return builder.finish();
   }
 }

@@ -9,6 +9,7 @@ final class Steps {
       List.of(
           new LogStep(), //
           new EarlyStampsStep(), //
+          new HeldNamesStep(), //
           new TicketsStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //
@@ -20,9 +21,11 @@ final class Steps {
           new DeedsStep(), //
           new TimelineStep(), //
           new HistoryStep(), //
+          new UploadsStep(), //
           new PlacesStep(), //
           new LocalNamesStep(), //
           new VersionsStep(), //
+          new BatchesStep(),
           new RelayStep());
 
   private Steps() {}

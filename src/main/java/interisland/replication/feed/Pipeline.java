@@ -26,7 +26,7 @@ final class Pipeline {
    * @param bytes about how long it will be
    * @param basis with the moves, all that decides what the message says. Null if that is not known
    * @param instalment its transactions, if it has any
-   * @param message runs in the background
+   * @param message runs in the background. Null for a stored part of a copy, which each node has
    */
   record Plan(
       SessionStream lane,
@@ -35,13 +35,13 @@ final class Pipeline {
       long bytes,
       @Nullable Object basis,
       @Nullable Instalment instalment,
-      Supplier<FeedMessage> message) {
+      @Nullable Supplier<FeedMessage> message) {
     Plan(
         SessionStream lane,
         long listTo,
         List<FeedCommand.Move> moves,
         long bytes,
-        Supplier<FeedMessage> message) {
+        @Nullable Supplier<FeedMessage> message) {
       this(lane, listTo, moves, bytes, null, null, message);
     }
 

@@ -18,7 +18,7 @@ public enum FeedTable {
   MARKS(9),
   COPIES(10),
   STAGINGS(11),
-  PARTS(12),
+  PARTS(Keyspace.FILED),
   PARKED(13),
   FLOORS(14),
 
@@ -29,7 +29,7 @@ public enum FeedTable {
   LINEAGES(42),
   PRELUDES(50),
   UNSTAMPED_VERSIONS(51),
-  LESSONS(60);
+  LESSONS(Keyspace.FILED + 12);
 
   private final int code;
 

@@ -273,7 +273,7 @@ final class ReplyReader {
         origin.forget(section.apex(), item.name());
       }
       if (item.asked()) {
-        boolean moved = hasMoved(origin, item.name());
+        boolean moved = hasMoved(origin, item.name()) || lists.inquire(item.name());
         denied |= !moved && !isStillIts(origin, item.name());
         settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
       }
@@ -457,7 +457,11 @@ final class ReplyReader {
         origin.voidLateReplies(item.name());
       }
       if (end instanceof Seal) {
-        note(origin, held, item, !item.asked() && holdings.get(held) == null);
+        note(
+            origin,
+            held,
+            item,
+            item.verdict() != null && !item.asked() && holdings.get(held) == null);
       } else {
         holdings.remove(held);
         if (item.asked()) {
