@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -186,7 +187,7 @@ final class FilingStore implements Store {
     synchronized (this) {
       sealed = files.seal();
     }
-    boolean swept = sweep(sealed, Long.MAX_VALUE);
+    boolean swept = sweep(sealed, Long.MAX_VALUE, uses(rows::scan));
     return rows.reclaim() || swept;
   }
 
@@ -231,13 +232,15 @@ final class FilingStore implements Store {
     return new Save() {
       @Override
       public void write() {
+        Map<Long, Use> uses;
         try {
           beneath.write();
-          uses(places::scan).forEach((file, use) -> link(file, use, target));
+          uses = uses(places::scan);
+          uses.forEach((file, use) -> link(file, use, target));
         } finally {
           release(places);
         }
-        var _ = sweep(sealed, movable);
+        var _ = sweep(sealed, movable, uses);
       }
 
       @Override
@@ -260,13 +263,16 @@ final class FilingStore implements Store {
     }
   }
 
-  /** Frees the space of dead values in the files below a number. Returns whether there was any. */
-  private boolean sweep(long sealed, long movable) {
+  /**
+   * Frees the space of dead values in the files below a number. Returns whether there was any.
+   *
+   * @param live as of any moment since those files were sealed
+   */
+  private boolean sweep(long sealed, long movable, Map<Long, Use> live) {
     synchronized (sweeping) {
       sweepCancelled = false;
       List<Long> all = files.numbers().stream().filter(file -> file < sealed).toList();
-      Map<Long, Use> live = uses(rows::scan);
-      live.keySet().removeIf(file -> file >= sealed);
+      live.keySet().retainAll(Set.copyOf(all));
       all.stream().filter(file -> !live.containsKey(file)).forEach(this::deleteUnlessRead);
       Map<Long, List<Page.Row>> wasteful = new TreeMap<>();
       wasteful(live, movable).forEach(file -> wasteful.put(file, new ArrayList<>()));

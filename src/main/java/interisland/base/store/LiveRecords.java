@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * in memory once it is known, which takes one bit for each record. The log's lock guards it.
  */
 final class LiveRecords {
+  private static final int SLOTS = 4096;
+
   private static final class Block {
     final long number;
     long count;
@@ -51,7 +53,9 @@ final class LiveRecords {
   private final LogShape shape;
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
   private final List<Block> unsaved = new ArrayList<>();
-  private @Nullable Block lastUsed;
+
+  /** Some of the blocks, each in the slot of its number. */
+  private final @Nullable Block[] used = new Block[SLOTS];
 
   LiveRecords(Store store, LogKeys keys, LogShape shape) {
     this.store = store;
@@ -84,7 +88,7 @@ final class LiveRecords {
     changed(block);
     if (--block.count == 0) {
       blocks.remove(block.number);
-      lastUsed = null;
+      used[(int) (block.number % SLOTS)] = null;
     }
   }
 
@@ -158,10 +162,13 @@ final class LiveRecords {
 
   private @Nullable Block blockOf(long place) {
     long number = place >>> shape.blockBits();
-    if (lastUsed == null || lastUsed.number != number) {
-      lastUsed = blocks.get(number);
+    int slot = (int) (number % SLOTS);
+    Block block = used[slot];
+    if (block == null || block.number != number) {
+      block = blocks.get(number);
+      used[slot] = block;
     }
-    return lastUsed;
+    return block;
   }
 
   private int pageInBlock(long place) {

@@ -230,10 +230,11 @@ public final class Origin {
     // A message is read only once it is whole, so even in one lane light requests have their own.
     boolean heavy = unsent.hasNext(true);
     do {
-      NameRequest request = unsent.take();
+      TurnQueue.Noted queued = unsent.takeNoted();
+      NameRequest request = queued.request();
       if (request.kind() == NameRequest.Kind.ASK) {
         // A name that moved up was queued twice.
-        Wanted wanted = wanted(request.name());
+        Wanted wanted = outstanding.getAt(request.name(), queued.note());
         if (wanted == null || wanted.sentAt != 0) {
           continue;
         }
@@ -285,7 +286,9 @@ public final class Origin {
     return new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
   }
 
+  /** A name keeps its place until it is requested, so noting that here spares a search. */
   private void queue(Name name, Wanted wanted) {
-    unsent.add(NameRequest.of(NameRequest.Kind.ASK, name, wanted.shared()));
+    unsent.add(
+        NameRequest.of(NameRequest.Kind.ASK, name, wanted.shared()), outstanding.placeOf(name));
   }
 }

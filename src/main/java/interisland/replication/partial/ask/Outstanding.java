@@ -73,6 +73,25 @@ public final class Outstanding {
     return kept == null ? null : kept.wanted;
   }
 
+  /** The place of an outstanding name. */
+  synchronized long placeOf(Name name) {
+    return requireNonNull(find(name, key(name), store::probe)).place;
+  }
+
+  /** Null unless a name that once had this place still has it. */
+  synchronized Origin.@Nullable Wanted getAt(Name name, long place) {
+    byte[] record = log.get(place);
+    if (record == null) {
+      return null;
+    }
+    Kept kept = recent.find(key(name));
+    if (kept == null) {
+      kept = kept(name, place, record, store::probe);
+      recent.note(key(name), kept);
+    }
+    return kept.wanted;
+  }
+
   /** Adds a name that is not outstanding, with its request in stored form. */
   public synchronized void add(Name name, byte[] wanted) {
     append(name, key(name), wanted);

@@ -1,6 +1,7 @@
 package interisland.replication.partial.wire;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.store.PagedQueue;
 import interisland.base.store.Store;
 import java.util.ArrayList;
@@ -8,6 +9,9 @@ import java.util.List;
 
 /** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
 public final class TurnQueue {
+  /** A request, and the number that was queued with it. */
+  public record Noted(NameRequest request, long note) {}
+
   private final PagedQueue[] levels = new PagedQueue[Turn.LEVELS];
   private boolean changed;
 
@@ -20,6 +24,14 @@ public final class TurnQueue {
   public void add(NameRequest request) {
     changed = true;
     levels[request.turn().level()].add(request.toBytes());
+  }
+
+  /** The same, with a number for {@link #takeNoted} to give back. */
+  public void add(NameRequest request, long note) {
+    changed = true;
+    byte[] bytes = request.toBytes();
+    ByteWriter item = new ByteWriter(bytes.length + ByteWriter.varintBytes(note));
+    levels[request.turn().level()].add(item.raw(bytes).varint(note).finish());
   }
 
   /** The level of the next request, or {@link Turn#LEVELS} if there is none. */
@@ -42,8 +54,14 @@ public final class TurnQueue {
   }
 
   public NameRequest take() {
+    return takeNoted().request;
+  }
+
+  /** The note is 0 if the request was queued with none. */
+  public Noted takeNoted() {
     changed = true;
-    return NameRequest.read(new ByteReader(levels[nextLevel()].take()));
+    ByteReader in = new ByteReader(levels[nextLevel()].take());
+    return new Noted(NameRequest.read(in), in.remaining() == 0 ? 0 : in.varint());
   }
 
   /** Up to so many of the requests that follow the first few. They stay queued. */

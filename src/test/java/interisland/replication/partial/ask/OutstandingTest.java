@@ -37,9 +37,16 @@ class OutstandingTest {
       if (model.put(name, wanted) == null) {
         names.add(name, wanted.toBytes());
       } else if (choice == 0) {
+        long place = names.placeOf(name);
         names.amend(name, wanted);
+        if (i % 100 == 0) {
+          names.rest();
+        }
+        assertThat(names.getAt(name, place)).isEqualTo(wanted);
       } else if (choice == 1) {
+        long place = names.placeOf(name);
         names.moveToEnd(name, wanted);
+        assertThat(names.getAt(name, place)).isNull();
         model.putLast(name, wanted);
       } else {
         names.remove(name);
