@@ -12,6 +12,7 @@ import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.peer.Lanes;
 import interisland.cluster.peer.TlsNetwork;
+import interisland.cluster.state.StateContext;
 import interisland.dtn.link.UdpConvergenceLayer;
 import interisland.dtn.tcp.TcpConvergenceLayer;
 import interisland.external.xfr.SocketDialer;
@@ -122,6 +123,7 @@ public final class GatewayProcess {
     wire.start(linkLoop, gateway.island().transport()::receive);
     tcp.start(config.tcp().listeners(), gateway.island().transport()::receive);
     tcp.use(config.tcp().neighbours());
+    trimHeap(gateway.island().state());
     HealthWatch health = new HealthWatch(gateway);
     // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
     ServerSocketChannel httpSocket = ApiServer.listen(own.http());
@@ -203,5 +205,14 @@ public final class GatewayProcess {
   private static Executor pool(String name) {
     return Executors.newFixedThreadPool(
         BACKGROUND_THREADS, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+  }
+
+  private static void trimHeap(StateContext state) {
+    // The collection is concurrent, but its caller waits for the end.
+    HeapTrim trim =
+        new HeapTrim(
+            Runtime.getRuntime()::totalMemory,
+            () -> Thread.ofPlatform().name("heap-trim").daemon().start(System::gc));
+    state.loop().repeat(HeapTrim.PAUSE_MS, trim::look);
   }
 }
