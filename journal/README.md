@@ -22,10 +22,10 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
 | [waiting-for-replies](waiting-for-replies.md) | holding a miss on a short link |
-| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, and transfers without a key |
+| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, transfers without a key, and containers |
 | [diagnosis](diagnosis.md) | explaining a lookup, the orders' history, and a health that tells the truth |
 | [refresh-by-use](refresh-by-use.md) | what outside names cost, pacing, moved aliases and a second address |
-| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
+| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, the rate of denials, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates
 

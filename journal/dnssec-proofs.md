@@ -44,12 +44,12 @@ No lookup in a whole zone allocated anything. Over UDP on loopback, the whole se
 | NXDOMAIN, NSEC3 | 9.2 to 9.9 µs | 11.8 to 13.2 µs |
 
 That is 1.1 to 1.7 times Knot's rate for each core. The target was twice, and is missed. Most of each answer is spent outside the lookup, and our signed answer has 318 bytes to Knot's 171, because of the SOA and its signature.
-Denials have the same size as Knot's. The next steps would be to overlap the index's cache misses across a batch, and to keep the hash of the apex and its wildcard.
+Denials have the same size as Knot's.
 
 ## How far the limit is
 
-`bench/signed` now repeats that comparison with real signatures, at the highest rate of one core. It checks every reply's code, and compares 200 replies of each kind with Knot's.
-[Its three runs](../docs/performance.md#signed-answers) gave 1.0 to 1.4 times Knot's rate, which is less than the rough figures above. Two shorter runs on a busy machine, with 100,000 names, split the CPU for each answer:
+`bench/signed` repeats that comparison with real signatures, at the highest rate of one core. It checks every reply's code, and compares 200 replies of each kind with Knot's.
+Its first three runs gave 1.0 to 1.4 times Knot's rate, which is less than the rough figures above. Two shorter runs on a busy machine, with 100,000 names, split the CPU for each answer:
 
 | | gateway, in the kernel | gateway, its own code | half of Knot's total |
 |---|---|---|---|
@@ -57,7 +57,61 @@ Denials have the same size as Knot's. The next steps would be to overlap the ind
 | NXDOMAIN, NSEC | 6.0 to 6.3 µs | 4.0 to 4.9 µs | 5.3 to 5.6 µs |
 | NXDOMAIN, NSEC3 | 6.9 to 7.2 µs | 5.4 to 6.3 µs | 7.8 to 8.0 µs |
 
-So over these sockets a lookup that cost nothing would still miss twice Knot's rate in the first two cases. The steps named above could gain part of the middle column for denials, and were not tried. The target needs a path round the kernel's UDP, with which signed answers have not been measured.
+So over these sockets, a lookup that cost nothing would still miss twice Knot's rate in the first two cases. A bare echo, which the benchmark now runs too, bears that out: it reaches 1.4 to 1.9 times Knot there, and 2.1 to 3.5 times for NSEC3.
+
+## Making denials cheaper
+
+By `perf`, Java had 13% of the core for signed answers, 34% for NSEC denials and 46% for NSEC3. Searching the index took 11 and 14 points of that, and reading the entries 6. Both mostly wait for memory.
+
+These are nanoseconds of one thread's CPU, without sockets, in batches of 48. The builds took turns in one JVM every 10,000 queries, and all gave the same replies to 500,000 queries of each kind. The machine was busy, and the script was not kept.
+
+| change, on top of the last | NSEC, before | after | NSEC3, before | after |
+|---|---|---|---|---|
+| keep the owners of recent proofs, so that the encloser and its wildcard need no hash and no search; fetch six cache lines of a signed entry; base 32 by a table | 2,659, 2,031, 1,816 | 2,630, 1,998, 1,778 | 3,881, 3,480, 2,833 | 3,048, 2,715, 2,198 |
+| run a batch's searches in step, and then fetch their entries together | 2,630, 1,998, 1,778 | 2,170, 1,588, 1,387 | 3,048, 2,715, 2,198 | 2,412, 2,077, 1,690 |
+| no branch on a comparison's result | 1,544, 1,759, 1,799 | 1,399, 1,586, 1,608 | 2,571, 2,183, 2,212 | 2,437, 2,115, 2,100 |
+| match labels with `Arrays.equals` when compressing (lost) | 1,399, 1,586, 1,608 | 1,537, 1,716, 1,728 | 2,437, 2,115, 2,100 | 2,527, 2,119, 2,131 |
+
+| all that was kept | before | after |
+|---|---|---|
+| NXDOMAIN, NSEC | 2,308, 2,284, 2,233 | 1,777, 1,766, 1,767 |
+| NXDOMAIN, NSEC3 | 3,123, 3,691, 3,856 | 1,730, 2,086, 2,219 |
+| an absent type by Zipf, NSEC3 | 1,805, 1,737, 1,752 | 1,437, 1,375, 1,409 |
+| a signed answer | 429, 431, 444 | **438, 445, 457** |
+| an unsigned answer | 322, 309, 290 | 316, 308, 285 |
+| an unsigned NXDOMAIN | 244, 255, 241 | 239, 252, 239 |
+| renewing a name's signatures | 6,270, 5,680, 5,980 | **6,320, 5,950, 6,080** |
+
+A signed answer pays about 10 ns, as its entry is read once more to see that it needs no proof. A signed edit gained only a counter, which numbers the versions so that a kept result is never used for another. It measured 1 to 5% slower all the same. Unsigned edits run no new code.
+
+Two ways were not built. A fixed-size head of each key in its page would make a search cheaper, but every edit would pay for it. Sending several replies as one segmented datagram would spare the kernel,
+but only when they have one size and go to one port, which is true of `dnsperf` and of no resolver.
+
+On real processes, with the old build taking turns, in thousands a second. [The manual](../docs/performance.md#signed-answers) has Knot and the echo from the same runs.
+
+| | sockets, before | after | AF_XDP, before | after |
+|---|---|---|---|---|
+| a signed answer | 139, 107, 109 | 119, 118, 115 | 189, 175, 178 | 186, 181, 171 |
+| NSEC | 72, 80, 84 | 75, 84, 83 | 110, 81, 74 | 108, 123, 120 |
+| NSEC3 | 64, 78, 61 | 69, 100, 87 | 68, 63, 61 | 95, 100, 92 |
+
+For NSEC on sockets, the gain is lost in the noise. A denial there still takes 3 to 8 µs more than the echo's reply, and a signed answer 1 to 2.
+
+An NSEC3 denial has about 770 bytes, and AF_XDP left replies of over 548 to the socket. Those of up to 1,232 now leave as frames too, allowing fragments and with a random ID.
+With 50,000 names, that took NSEC3 from 1.6, 1.6 and 2.1 times Knot's rate to 2.0, 2.0 and 2.3, in separate runs. It locks 0.6 MiB more for each queue, and such a reply no longer obeys the MTU of a route.
+
+## A cold gateway
+
+We took a few seconds of full load for a warm-up. But lookups outrank the optimising compiler, so on one full core it hardly runs: in one trial it waited 16 s for 1.9 s of CPU.
+A signed answer by AF_XDP then cost 14 µs, against 4 to 5 once compiled. The benchmark now loads a gateway in bursts, and waits until it is idle.
+
+These ran before that was understood, with three `dnsperf` processes, on an otherwise idle guest whose host withheld about a fifth of its time. They are times Knot's rate.
+
+| | sockets, before | after | AF_XDP, before | after |
+|---|---|---|---|---|
+| a signed answer | 1.2, 1.3, 1.3 | 1.1, 1.4, 1.4 | 0.8, 0.9, 1.2 | 1.1, 1.7, 1.7 |
+| NSEC | 0.9, 1.1, 1.1 | 0.8, 1.0, 1.1 | 1.2, 1.8, 1.6 | 1.2, 2.1, 1.5 |
+| NSEC3 | 0.9, 1.0, 1.0 | 1.1, 1.1, 1.3 | 1.2, 1.1, 1.4 | 1.8, 1.7, 1.8 |
 
 ## What the validators showed
 

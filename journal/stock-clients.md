@@ -26,3 +26,20 @@ Now only the socket opens early, and callers wait in its backlog.
 ## Transfers without a key
 
 A request without TSIG is answered from its envelope and holds no memory. One from an admitted address must be parsed whole, for IXFR's serial, and over UDP that address can be forged. So such requests may use only a quarter of the room that signed ones have.
+
+CoreDNS 1.8.4 copied a replica in this way, and took the next change on NOTIFY.
+
+## A container's habits
+
+No container engine was at hand, so the package ran in bubblewrap. It was process 1, under a user with no name, with a read-only root. Its config was mounted read-only through links, as Kubernetes mounts a secret.
+
+| tried | result |
+|---|---|
+| secrets with mode 0440; a volume with `lost+found`; no `/tmp` | worked |
+| SIGTERM; SIGKILL; `form` at each start | worked |
+| HTTP at the first DNS answer | The port was open, and `/healthz` replied after 1.4 s. |
+| a certificate renewed by swapping the link | taken without a restart |
+| the first `form`, with a read-only config | It needs `--new`, since the mark cannot be deleted. In a start command, that would found the island again after a lost volume. |
+| `chgrp -R` and `chmod -R` on the volume, as for `fsGroup` | A lone gateway refused lookups until `vouch`. |
+
+The last two are guards against old data, and were left as they are: a new change time is also the sign of files that were copied back in place. [The guide](../docs/guide/containers.md) says how to avoid both.
