@@ -15,6 +15,7 @@ import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.FeedCommand;
@@ -29,6 +30,7 @@ import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +81,22 @@ class MovingZoneTest {
     add(taker);
     order("luna", new OwnZoneCommand.Remove(DEPOT));
     assertAnsweredEverywhere();
+  }
+
+  @Test
+  void aGiverWhoseClockIsYearsAheadDatesItsCeilingRightly() {
+    world.run(5000);
+    Machine giver = world.site("luna").machines().getFirst();
+    giver.clockErrorMs = 700 * World.DAY;
+    world.run(2000);
+    var island = gateway("luna").island();
+    var handOver =
+        CompletableFuture.supplyAsync(
+            () -> new OwnSerials(island.state(), island.ledger()).handOver(DEPOT),
+            island.state().loop());
+
+    assertThat(world.await(handOver).at())
+        .isBetween(world.now() - World.HOUR, world.now() + World.MINUTE);
   }
 
   @Test

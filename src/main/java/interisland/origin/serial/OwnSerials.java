@@ -313,9 +313,9 @@ public final class OwnSerials {
       line = island.unknown.above(serial);
     }
     long last = Math.max(line.height(serial), line.floor() - 1);
-    long ceiling = line.ceiling(island.now(state));
+    long now = island.now(state);
     // A primary's serial may be above the ceiling.
-    return new Ceiling(line.serial(last), Math.max(0, ceiling - last), state.time());
+    return new Ceiling(line.serial(last), Math.max(0, line.ceiling(now) - last), now - island.lead);
   }
 
   /** Whether a life that was lost may have numbered this own zone further. */
