@@ -670,6 +670,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move_over_one_way_link_waits_for_good` | fixed by [deeds](deeds.md) | [notes](bugs/move_over_one_way_link_waits_for_good.md) |
 | `first_move_waits_two_round_trips` | fixed by [deeds](deeds.md) | [notes](bugs/first_move_waits_two_round_trips.md) |
 | `stale_answer_frees_hidden_zone` | fixed | [notes](bugs/stale_answer_frees_hidden_zone.md) |
+| `alias-that-returns-is-not-followed` | fixed | [notes](bugs/alias-that-returns-is-not-followed.md) |
 | `cached-neighbour-hides-a-waiter` | fixed | [notes](bugs/cached-neighbour-hides-a-waiter.md) |
 | `move_with_the_root_refuses_unheard_zone` | fixed | [notes](bugs/move_with_the_root_refuses_unheard_zone.md) |
 | `zone_added_before_its_origin_hears_of_the_move_is_refused` | fixed by [deeds](deeds.md) | [notes](bugs/zone_added_before_its_origin_hears_of_the_move_is_refused.md) |

@@ -44,7 +44,9 @@ final class Refetcher {
     asked = new BitSet();
   }
 
-  /** The origin has this name, so if it goes missing once more it is worth asking for again. */
+  /**
+   * The request has ended with no refusal, so the name is worth asking for whenever it is missing.
+   */
   void replied(Name name) {
     asked.clear(bit(name));
   }
@@ -82,18 +84,24 @@ final class Refetcher {
     boolean moved = answer.missesTarget() && !name.equals(ticket.awaited());
     if (moved || (pinned && !mayHaveGivenWay(name))) {
       asked.set(bit);
+      // It names what is missing, since the alias may lead elsewhere by the time it is applied.
       var _ =
           replica
-              .propose(new TicketCommand.Refetch(question.name(), question.type()))
+              .propose(new TicketCommand.Refetch(name, question.type()))
               .whenCompleteAsync(
                   (_, failure) -> {
-                    if (failure != null) {
+                    if (failure != null || !isMissing(name, question.type())) {
                       asked.clear(bit);
                       viewOfLastWalk = -1;
                     }
                   },
                   replica.loop());
     }
+  }
+
+  private boolean isMissing(Name name, int type) {
+    Answer answer = partials.outline(name, type);
+    return answer.status() == Answer.Status.MISS && !answer.missesTarget();
   }
 
   /** A resolver's zone pushes junk out to make room, and asking for that again would undo it. */

@@ -522,7 +522,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     public void arrived(Name name, Arrival arrival) {
       loaded().resolution.wake(name, arrival);
       refusals.arrived(name, arrival, replica.elapsed());
-      if (arrival == Arrival.REPLY) {
+      if (arrival != Arrival.NO_ZONE) {
         refetcher.replied(name);
       }
     }

@@ -50,6 +50,24 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void aTargetIsFetchedThoughTheAliasOnceLeftItJustAsItWasAskedFor() {
+    mars.ask("www.mars.");
+    world.settle();
+    // At one of these times the leader's command is on its way.
+    for (int ms = 0; ms < 200; ms++) {
+      String target = "t" + ms + ".earth.";
+      moveAlias("a.earth.", target);
+      world.scheduler.runFor(ms);
+      moveAlias(target, "a.earth.");
+      world.scheduler.runFor(1000 - ms);
+      moveAlias("a.earth.", target);
+      world.settle();
+      assertThat(mars.lookUp("www.mars.").missesTarget()).as(target).isFalse();
+      moveAlias(target, "a.earth.");
+    }
+  }
+
+  @Test
   void theNamesOfAZoneThatIsNoLongerWholeAreFetchedButDroppedOnesAreNot() {
     world.link(false);
     mars.ask("a.earth.");
