@@ -9,6 +9,7 @@ final class Steps {
       List.of(
           new LogStep(), //
           new EarlyStampsStep(), //
+          new HeldNamesStep(), //
           new TicketsStep(), //
           new SerialsStep(), //
           new ReceiptsStep(), //
@@ -20,6 +21,7 @@ final class Steps {
           new DeedsStep(), //
           new TimelineStep(), //
           new HistoryStep(), //
+          new UploadsStep(), //
           new PlacesStep(), //
           new LocalNamesStep(), //
           new VersionsStep(), //
