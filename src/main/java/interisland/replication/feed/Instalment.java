@@ -4,6 +4,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.zone.delta.Series;
 import interisland.zone.journal.Step;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Instalment {
   /** A series is encoded for its own subscribers, while all can share a message that is in none. */
   private static final int MAX_OTHERS_BEHIND = 2;
+
+  /** Of one feed. Each keeps some megabytes of models. */
+  static final int MAX_OPEN_SERIES = 4;
 
   /** The instalment that a subscriber's next one may follow, while its generation stays this. */
   record Last(Instalment instalment, long generation) {}
@@ -57,7 +61,11 @@ final class Instalment {
       previous = last;
       coder = last.coder;
     }
-    more = backlog && !apart && fewOthersLack(feed, subscribers.size(), move);
+    more =
+        backlog
+            && !apart
+            && fewOthersLack(feed, subscribers.size(), move)
+            && (previous != null || openSeries(feed) < MAX_OPEN_SERIES);
     alone = previous == null && !more;
     subscribers.forEach(
         each -> each.pipeline.last = more ? new Last(this, each.state.generation) : null);
@@ -78,9 +86,9 @@ final class Instalment {
           var _ = previous.encode();
           before = previous.marks.after();
         }
-        Series series = before == 0 ? new Series() : shared.series;
-        shared.series = series;
+        Series series = shared.series;
         encoded = series.encode(steps, more);
+        shared.series = series.isOpen() ? series : new Series();
         int after = series.isOpen() ? Trail.extend(before, Trail.checksum(encoded)) : 0;
         marks = new FeedCommand.Marks(before, after);
         previous = null;
@@ -100,6 +108,14 @@ final class Instalment {
     return last != null && last.generation() == subscriber.state.generation
         ? last.instalment()
         : null;
+  }
+
+  private static long openSeries(Feed feed) {
+    return feed.subscribers.values().stream()
+        .flatMap(each -> Stream.ofNullable(each.pipeline.last))
+        .map(Last::instalment)
+        .distinct()
+        .count();
   }
 
   private static boolean fewOthersLack(Feed feed, int addressees, FeedCommand.Move move) {

@@ -68,6 +68,31 @@ class InstalmentTest {
     assertThat(segments()).filteredOn(Series::begins).hasSizeGreaterThan(1);
   }
 
+  @Test
+  void ofManySitesWithBacklogsOfTheirOwnOnlyAFewGetSeries() {
+    List<String> names = List.of("a", "b", "c", "d", "e", "f");
+    Archipelago fleet =
+        new Archipelago(names.stream().map(name -> "hub-" + name).toArray(String[]::new));
+    Island hub = fleet.found("hub");
+    List<Island> sites = names.stream().map(name -> fleet.found(name, name + ".hub.")).toList();
+    names.forEach(name -> hub.add(name + ".hub", 1));
+    sites.forEach(site -> fleet.awaitEqual(site.name + ".hub", hub, site));
+    fleet.network.bytesPerSecond = 250_000;
+    names.forEach(name -> hub.edit(name + ".hub", 700, 100, 1));
+    fleet.run(1000);
+    assertThat(
+            fleet.network.sent.stream()
+                .filter(message -> message.bytes().length > 10_000)
+                .filter(message -> !Series.begins(segment(FeedEnvelope.decode(message.bytes()))))
+                .map(message -> message.to())
+                .distinct())
+        .hasSize(Instalment.MAX_OPEN_SERIES);
+  }
+
+  private static byte[] segment(FeedEnvelope envelope) {
+    return ((FeedMessage.Segment) FeedMessage.decode(envelope.body())).encoded();
+  }
+
   private void catchUp() {
     ZONES.forEach(apex -> sea.awaitEqual(apex, earth, mars));
   }
@@ -85,7 +110,7 @@ class InstalmentTest {
   private List<byte[]> segments() {
     return envelopes()
         .filter(envelope -> envelope.body().length > 1000)
-        .map(envelope -> ((FeedMessage.Segment) FeedMessage.decode(envelope.body())).encoded())
+        .map(InstalmentTest::segment)
         .toList();
   }
 }
