@@ -23,6 +23,8 @@ final class Extremes {
   private static final int PRIVATE_TYPE = 65280;
   private static final int LARGEST_DATA = 64_000;
   private static final int NAMES_UNDER_WILDCARD = 600;
+  private static final int BURSTS = 3;
+  private static final int CHANGES_A_BURST = 30;
   private static final long CHURN_MS = 300;
   private static final long PATIENCE_MS = 100_000;
 
@@ -107,6 +109,26 @@ final class Extremes {
           Invariant.P6_TICKET_ANSWERED_ONCE,
           "a hot wildcard starves " + waiting.get() + busiest.get());
     }
+  }
+
+  /**
+   * Bursts of changes that each fill several segments, and so go in series, while faults strike.
+   * Their data is nearly all zeros, so any link can carry them.
+   */
+  void backlogs() {
+    converge();
+    for (int burst = 0; burst < BURSTS; burst++) {
+      ZoneModel busy = workload.pick(trial.layout.model.zones);
+      Machine machine = workload.pick(world.site(busy.origin).machines());
+      for (int i = 0; i < CHANGES_A_BURST && machine.isUp(); i++) {
+        Name owner = Workload.below("bulky" + i, busy.apex);
+        byte[] data = Arrays.copyOf(blob(owner, PRIVATE_TYPE, 4).data(), LARGEST_DATA);
+        trial.histories.offer(
+            machine, busy, List.of(new Rr(owner, PRIVATE_TYPE, Workload.TTL, data)));
+      }
+      trial.load(700, true);
+    }
+    trial.faults.heal();
   }
 
   /** Were these sound records refused, the rest would test nothing. */

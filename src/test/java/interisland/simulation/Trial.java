@@ -34,7 +34,7 @@ final class Trial {
   private static final int STORY_ODDS = 4;
 
   /**
-   * Five seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
+   * Seven seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
    * Absence}, two to a {@link Shuffle}, two to {@link Turns}, and two to {@link Rationing}.
    */
   private static final int EXTREMES_EVERY = 25;
@@ -162,6 +162,7 @@ final class Trial {
         case 8, 9, 10 -> new Absence(this).play();
         case 13, 14 -> new Shuffle(this, sideZones).play();
         case 15, 16 -> new Turns(this).play();
+        case 19, 20 -> new Extremes(this).backlogs();
         default -> {}
       }
       if (hasTightCaps(seed)) {
