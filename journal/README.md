@@ -121,6 +121,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [pulses](pulses.md) | heartbeats outside the ordered stream |
 | [repair-behind](repair-behind.md) | a backlog first, and its repair after it |
 | [modelled-columns](modelled-columns.md) | an arithmetic coder for references and counts |
+| [coding-across-segments](coding-across-segments.md) | models that go on from segment to segment |
+| [catch-up-bytes](catch-up-bytes.md) | every second of catch-up; repair from the start; framing |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
 | [agents](agents.md) | another implementation's agent as a queue, and a day through ION |
