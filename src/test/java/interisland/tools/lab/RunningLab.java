@@ -24,6 +24,7 @@ public final class RunningLab implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   private final Lab lab;
+  private final HeldBlocks blocks = new HeldBlocks();
 
   private RunningLab(Lab lab) {
     this.lab = lab;
@@ -66,12 +67,18 @@ public final class RunningLab implements AutoCloseable {
         Files.writeString(
             folder.resolve("scenario.toml"), scenario.replace("ZONES", ZONES.toString()));
     Shell.run(program, "lab", "up", file, "--dir", folder).ok();
-    return new RunningLab(Lab.in(folder));
+    return started(folder);
   }
 
   public static RunningLab up(Path scenario, Path folder) throws IOException {
     Shell.interisland("lab", "up", scenario, "--dir", folder).ok();
-    return new RunningLab(Lab.in(folder));
+    return started(folder);
+  }
+
+  private static RunningLab started(Path folder) throws IOException {
+    RunningLab running = in(folder);
+    running.blocks.hold(folder);
+    return running;
   }
 
   /** The text of a contact, both ways. Further keys can follow it. */
@@ -173,6 +180,8 @@ public final class RunningLab implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lab.down();
+    try (blocks) {
+      lab.down();
+    }
   }
 }
