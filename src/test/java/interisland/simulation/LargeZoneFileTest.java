@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.Manifest;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.federation.trust.CheapCurves;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,34 @@ class LargeZoneFileTest {
     var zone = world.await(node.gateway().fence().read()).zones().get(EARTH);
     assertThat(zone.at(Name.of("saved.earth."))).hasSize(1);
     assertThat(zone.size()).isEqualTo(NAMES + 2);
+  }
+
+  /** Version 0.4 leaves such copies, and the converter leaves some of their files unchanged. */
+  @Test
+  void anUncompressedCopyIsNotTakenForATwin() throws IOException {
+    start(1);
+    Machine node = site.machines().getFirst();
+    node.kill();
+    Path twins = node.disk.root().resolve("twins");
+    Folders.list(twins).forEach(Folders::delete);
+    Path checkpoint = newestCheckpoint(node);
+    List<Path> plain = new ArrayList<>();
+    for (Manifest.File file : Checkpoint.read(checkpoint).manifest().files()) {
+      String name =
+          "%08x-%d-%s".formatted(file.checksum(), file.size(), file.path().replace('/', '-'));
+      plain.add(Files.copy(checkpoint.resolve(file.path()), twins.resolve(name)));
+    }
+
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).isTrue();
+    save(node, "saved");
+    world.await(node.gateway().cluster().pinCheckpoint()).close();
+    world.run(100);
+    assertThat(plain).isNotEmpty().noneMatch(Files::exists);
+    node.kill();
+    damage(node);
+    node.start();
+    assertThat(world.runUntil(node::serves, 20_000)).isTrue();
   }
 
   @Test

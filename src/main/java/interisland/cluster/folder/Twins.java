@@ -208,7 +208,7 @@ public final class Twins {
   }
 
   private Path twin(Manifest.File file) {
-    return folder.resolve(file.uniqueName());
+    return folder.resolve(file.uniqueName() + ".zst");
   }
 
   private Path manifestTwin(long position) {
