@@ -20,8 +20,13 @@ import org.xbill.DNS.Rcode;
  * form, so only their owners are compressed: to the owner before, or else to the question's apex.
  */
 final class TransferPacker {
-  /** The reach of a compression pointer. Only a message of one large record is longer. */
-  private static final int USUAL_BYTES = 16_384;
+  private static final int POINTER_REACH = 16_384;
+
+  /**
+   * Beyond a pointer's reach, each record spells its owner out. A message ends once that has cost
+   * this many bytes, and otherwise when it is full, since each message wakes two threads.
+   */
+  private static final int MAX_REPEATED_BYTES = 1024;
 
   private static final int POINTER = 0xc000;
   private static final int ANSWER_COUNT = 6;
@@ -34,6 +39,7 @@ final class TransferPacker {
   private final byte[] out = new byte[KeyedRequest.TCP_BYTES - Signer.MAX_RECORD_BYTES];
   private int size;
   private int records;
+  private int repeatedBytes;
   private int lastOwnerAt;
 
   /** The length of the last owner without the apex, or -1 if the message has no record yet. */
@@ -66,7 +72,7 @@ final class TransferPacker {
   private boolean add(byte[] owner, int from, int to, byte[] packed, int record) {
     int dataBytes = Records.dataLength(packed, record);
     int end = size + to - from + apexBytes + Short.BYTES + FIXED_BYTES + dataBytes;
-    if (records > 0 && end > USUAL_BYTES) {
+    if (records > 0 && (end + opt.length > out.length || repeatedBytes > MAX_REPEATED_BYTES)) {
       return false;
     }
     if (end + opt.length > out.length) {
@@ -91,8 +97,11 @@ final class TransferPacker {
     if (labelBytes == lastLabelBytes
         && Arrays.equals(
             out, lastOwnerAt, lastOwnerAt + labelBytes, owner, from, from + labelBytes)) {
-      Wire.putU16(out, size, POINTER | lastOwnerAt);
-      return size + Short.BYTES;
+      if (lastOwnerAt < POINTER_REACH) {
+        Wire.putU16(out, size, POINTER | lastOwnerAt);
+        return size + Short.BYTES;
+      }
+      repeatedBytes += labelBytes;
     }
     lastLabelBytes = labelBytes;
     lastOwnerAt = labelBytes == 0 ? Header.LENGTH : size;
@@ -108,6 +117,7 @@ final class TransferPacker {
     byte[] message = Arrays.copyOf(out, size + opt.length);
     size = start;
     records = 0;
+    repeatedBytes = 0;
     lastLabelBytes = -1;
     return message;
   }

@@ -9,6 +9,7 @@ import static interisland.origin.transfer.ExchangeRig.soa;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.dns.Messages;
 import interisland.dns.Name;
@@ -75,7 +76,22 @@ class TransfersTest {
     List<Rr> records = rig.transfer(query("earth.", Type.AXFR), client);
     assertThat(records).hasSize(2003).startsWith(soa(1)).endsWith(soa(1));
     assertThat(new HashSet<>(records).containsAll(texts)).isTrue();
-    assertThat(client.received).hasSizeGreaterThan(25).allMatch(message -> message.length < 17_000);
+    assertThat(client.received).hasSize(9).allMatch(message -> message.length <= 0xffff);
+  }
+
+  @Test
+  void aMessageEndsSoonerWhereOwnersWouldBeSpeltOutAgainAndAgain() throws IOException {
+    Name owner = Name.of("x".repeat(60) + ".earth.");
+    List<Rr> pool =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> new Rr(owner, Type.A, 60, new ByteWriter().u32(i).finish()))
+            .toList();
+    rig.create(1, pool);
+    ExchangeRig.Client client = new ExchangeRig.Client();
+    List<Rr> records = rig.transfer(query("earth.", Type.AXFR), client);
+    assertThat(records).hasSize(20_003);
+    assertThat(new HashSet<>(records).containsAll(pool)).isTrue();
+    assertThat(client.received).allMatch(message -> message.length < 18_000);
   }
 
   @Test
@@ -287,7 +303,7 @@ class TransfersTest {
   @Test
   void historyThatGoesDuringATransferEndsItWithAnError() throws IOException {
     rig.create(0, List.of());
-    rig.change(1, List.of(), texts("t", 200));
+    rig.change(1, List.of(), texts("t", 400));
     List<Message> replies = rig.ask(ixfr(0), KEY, interruptedBy(() -> rig.create(7, List.of())));
     assertThat(replies.getLast().getRcode()).isEqualTo(Rcode.SERVFAIL);
   }
