@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // every failure reaches the result
 public final class CommandSeries {
-  private static final int MAX_UNAPPLIED = 2;
+  private static final int MAX_UNAPPLIED = 3;
 
   /** Makes the command that carries one of several parts. */
   public interface PartCommand {

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
 import interisland.dns.Delta;
@@ -13,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -42,9 +45,12 @@ final class IxfrAdmission {
   }
 
   List<Delta> admit(List<Delta> deltas) {
-    for (Delta delta : deltas) {
-      delta.deletes().forEach(record -> at(record.owner()).remove(record));
-      delta.adds().stream().collect(groupingBy(Rr::owner)).forEach(this::add);
+    for (int i = 0; i < deltas.size() - 1; i++) {
+      deltas.get(i).deletes().forEach(record -> at(record.owner()).remove(record));
+      byOwner(deltas.get(i).adds()).forEach(this::add);
+    }
+    if (!deltas.isEmpty()) {
+      admitLast(deltas.getLast());
     }
     for (Name owner : salted) {
       List<Rr> salts = at(owner).stream().filter(IxfrAdmission::isSalt).toList();
@@ -59,6 +65,28 @@ final class IxfrAdmission {
       }
     }
     return deltas;
+  }
+
+  /** No delta follows, so each name's records are let go once they are judged. */
+  private void admitLast(Delta delta) {
+    Map<Name, List<Rr>> deletes = byOwner(delta.deletes());
+    Consumer<Name> delete =
+        owner ->
+            requireNonNullElse(deletes.remove(owner), List.<Rr>of()).forEach(at(owner)::remove);
+    byOwner(delta.adds())
+        .forEach(
+            (owner, records) -> {
+              delete.accept(owner);
+              add(owner, records);
+              if (!salted.contains(owner)) {
+                changed.remove(owner);
+              }
+            });
+    salted.forEach(delete);
+  }
+
+  private static Map<Name, List<Rr>> byOwner(List<Rr> records) {
+    return records.stream().collect(groupingBy(Rr::owner, HashMap::new, Collectors.toList()));
   }
 
   private void add(Name owner, List<Rr> records) {

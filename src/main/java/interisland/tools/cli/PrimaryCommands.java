@@ -29,7 +29,7 @@ final class PrimaryCommands {
       name = "add",
       description = "Follow a zone, or change its primary, and wait for the first check.")
   static final class Follow extends KeyedOrder {
-    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration POLL = Duration.ofMillis(100);
 
     @Parameters(index = "0", paramLabel = "ZONE")
     private String zone = "";
