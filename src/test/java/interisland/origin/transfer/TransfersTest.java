@@ -81,10 +81,11 @@ class TransfersTest {
 
   @Test
   void aMessageEndsSoonerWhereOwnersWouldBeSpeltOutAgainAndAgain() throws IOException {
-    Name owner = Name.of("x".repeat(60) + ".earth.");
+    String suffix = "x".repeat(55) + ".earth.";
     List<Rr> pool =
         IntStream.range(0, 20_000)
-            .mapToObj(i -> new Rr(owner, Type.A, 60, new ByteWriter().u32(i).finish()))
+            .mapToObj(
+                i -> new Rr(Name.of(i / 20 + suffix), Type.A, 60, new ByteWriter().u32(i).finish()))
             .toList();
     rig.create(1, pool);
     ExchangeRig.Client client = new ExchangeRig.Client();
