@@ -55,10 +55,10 @@ final class Carryover {
       }
     }
     NavigableMap<Long, Integer> checks = new TreeMap<>();
-    sequences
-        .subSet(context.ledger().oldestSequence(zone.apex()), true, zone.head().sequence(), true)
-        .reversed()
-        .stream()
+    // The head is always in the history, so most zones need no reading of that.
+    long oldest =
+        sequences.size() == 1 ? sequences.first() : context.ledger().oldestSequence(zone.apex());
+    sequences.subSet(oldest, true, zone.head().sequence(), true).reversed().stream()
         .limit(MAX_HEADS)
         .forEach(sequence -> checks.put(sequence, check(context, id, zone, sequence)));
     return new Heads(checks);
