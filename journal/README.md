@@ -11,6 +11,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [batching-lookups](batching-lookups.md) | one rule for gathering lookups, one socket, and taking the tuning out |
 | [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
 | [warming-up](warming-up.md) | compiling the drain before a blackout ends |
+| [moving-whole-zones](moving-whole-zones.md) | how often a large zone is built and written, one stored upload, large sets, and listing held names |
 | [whole-zones](whole-zones.md) | the time to load, copy, transfer and restore whole zones, beside Knot |
 | [read-fence](read-fence.md) | keeping an island from showing an older serial |
 | [dns-port](dns-port.md) | the UDP port's system calls |

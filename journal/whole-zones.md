@@ -3,7 +3,7 @@
 ## The problem
 
 An independent check timed every feature beside Knot. Signed zones were the worst: over ten times Knot's time to add one, to take it by AXFR or to copy it to another island.
-**One of the six gaps below is closed.** The others are narrower, or as they were.
+**One of the six gaps below is closed.** The others are narrower, or as they were. [moving-whole-zones](moving-whole-zones.md) goes on from here.
 
 ## What the profiles showed
 

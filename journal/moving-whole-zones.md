@@ -1,0 +1,124 @@
+# Moving whole zones with fewer passes
+
+## The problem
+
+[The first profiles](whole-zones.md) left a signed zone at 6 to 13 times Knot's time, and a copy or a re-signing at nine times its size in disk writes.
+Three jobs had not been touched: a set that grows a record at a time, listing one held name, and dropping them all.
+
+**An AXFR in and a first copy still miss their targets for time, and `zone add`, an AXFR out and a restore each missed theirs in one run. A re-signing writes a third as much, but is no quicker.**
+
+## Before and after
+
+dff1d2b4 and 2be8f7f6 ran in turn, three times each, on an idle 32-core machine. Six jobs ran at once, on four cores each.
+The inputs of `bench/bulk --seed 907` are a registry's delegations with random names. Most profiles were of another zone, whose hosts count up. The first was of this kind, with another seed and size.
+
+| large input, seconds | before | after | Knot, beside "after" |
+|---|---|---|---|
+| `zone add`, 1.5 million records | 20.6, 14.8, 16.1 | 5.7, 6.1, 7.6 | 1.8 |
+| AXFR in | 13.9, 11.2, 12.4 | 4.8, 5.7, 6.3 | 1.2 to 1.4 |
+| first copy | 21.7, 19.1, 19.7 | 8.6, 9.0, 10.0 | 1.2 to 1.4 |
+| re-signing | 15.0, 13.4, 12.7 | 12.0, 14.4, 15.2 | 2.9 to 3.3 |
+| restoring 100,000 zones | 19.9, 20.1, 21.4 | 13.2, 14.3, 14.9 | |
+| a set grows to 10,000 | 72, 63, 67 | 38, 42, 45 | |
+| listing one of a million | 3.1, 3.2, 3.5 | 0.35, 0.43, 0.50 | |
+| dropping them all | 28.7, 29.7, 30.0 | 21.4, 24.2, 23.2 | |
+
+| large input, MB written (median) | before | after |
+|---|---|---|
+| `zone add` | 644 | 335 |
+| first copy: origin, subscriber | 1,059, 724 | 283, 445 |
+| re-signing (Knot: 129) | 1,342 | 413 |
+| the growing set | 1,937 | 112 |
+| dropping: origin, holder | 1,216, 1,808 | 829, 1,011 |
+
+At a tenth of the size the gains are smaller, as the compilers and the command's start are most of the time: `zone add` went from 3.3 s to 2.2, a first copy from 3.9 to 2.5, and a restore from 4.6 to 3.4.
+
+In 5 of the 12 large runs of a signed zone, three old and two new, the closing comparison with Knot broke off, so those results were not checked.
+The cut transfers were in Knot's order of names. Knot ends a connection whose reader pauses for half a second, and the benchmark now turns that off.
+
+The targets, by the independent check's scripts:
+
+| | target | before | after | where |
+|---|---|---|---|---|
+| `zone add`, times Knot's time | 4 | 9.3, 5.7, 6.0 | **4.3**, 3.5, 3.1 | the same runs |
+| AXFR in | 4 | 4.5, 5.7, 5.4 | **5.0, 5.2, 6.5** | the same. Ours went from 6.1, 5.0 and 5.2 s to 3.8, 4.0 and 5.0. Knot's ran from 0.8 to 1.4 |
+| first copy | 5 | 11.1, 13.6, 12.1 | **6.4, 7.9, 5.9** | the same |
+| its writes, times the AXFR | 4 | 9.1 | 2.5 | the same |
+| AXFR out, times Knot's CPU | 2 | 3.3, 3.0, 3.5 | **2.6, 2.5**, 1.7 | the same |
+| the same, with longer messages | 2 | 2.4 | 1.4, 1.5, **2.1**, 1.2 | a busy machine, not in turn |
+| a re-signing's writes | 3 | 8.4 | 2.7, 2.7 | a busy machine. On the larger input above it is **3.2** |
+| restore, times `form` | 1.5 | 1.9 | 1.3, **1.9**, 1.4 | a busy machine, not in turn |
+
+The script for changes to 600,000 held names, whose target is 2.5, gave **2.8** and 1.8 on the busy machine. It had given 1.8 before.
+
+## What each change gained
+
+These come from profiles and from watching the data folder's files, one run each on a busy machine, with 150,000 to 200,000 signed names. They were not timed in turn.
+
+### Time
+
+| cause | mend | seconds of CPU |
+|---|---|---|
+| zstd searched the names of every part at level 16 | An upload through the log uses level 1. A part for a link uses level 5 if it is mostly signatures, and otherwise 16 as before. | 2.0 to 0.2, and to 0.45 |
+| an upload sorted all names, and looked each up again | It takes them shard by shard. | 0.2 to 0 |
+| the command built the zone before it sent it | A file over 8 MiB is sent as it is read. It is built only to find the line of a fault. | 0.8 to 0, and its reading overlaps |
+| one thread parsed a transfer and built it | `IncomingZone` builds one batch while the next is read. | 0.7 overlaps |
+| a copy was made whole, then sent, then built | Parts leave as they are stored, and are built as they come. | 1.2 and 0.7 overlap |
+| the index of a signed zone was sorted by comparisons | `ByteStrings` sorts four bytes at a time, as numbers. The digest runs beside it. | 0.40 to 0.25, and 0.25 overlaps |
+| an AXFR out made objects for each record, and dnsjava set the key up for each message | `RecordBatch`, and our own chained signature | 0.36 to 0.25 for a million names |
+| each message of 16 KB woke two threads | Messages grow to 64 KiB, unless owners beyond a pointer's reach have cost 1 KiB. | 0.25 to 0.21 |
+| a restore built and hashed each zone twice | It copies the table, and swaps the SOA in the digest. | 1.9 to 1.6 times `form` |
+| it visited each zone's serials twice, and searched for held names that the island did not have | One pass, and no search if none is held. | 1.6 to 1.3 times `form` |
+
+### Bytes
+
+| a re-signing, MB | log's write-ahead file | log's tables | history | its twin | zone | its twin | all |
+|---|---|---|---|---|---|---|---|
+| before | | | | | | | 602 |
+| deletions logged as places; parts and history through zstd at level 1 | 22 | 82 | 61 | 61 | 40 | 40 | 313 |
+| history at level 3; the log compacted at 16 tables; twins compressed | 22 | 20 | 43 | 43 | 40 | 23 | 194 |
+
+The signatures alone are 19 MB new and 19 MB old, so these six places cannot come under 153.
+
+History is compressed beneath the store's interface, where places already differ from node to node. Compressed bytes in the replicated state would make it depend on zstd's version.
+
+Every table of the log spans all its keys, so each compaction writes all live entries again. Compacting less often **puts some of that off, beyond the measured job**.
+A lone gateway now drops its entries at a checkpoint, so most of them die first. An island of three still keeps 128 MiB for its peers, and rewrites it.
+
+A first copy's origin went from 501 MB to 241 once parts were filed, kept under one log entry each, and named in the sending command instead of carried again. Filing the messages' bodies, with the log's setting, gave 154, and giving them files of their own 136.
+
+The growing set wrote its whole entry to the effects at each update. It now writes a patch. A patch keeps at least a 32nd of the entry, since redoing it copies the whole, and checkpoints fall due by the effects' size.
+
+Held names were keyed with their first label first, so listing a subtree read every row. They are now keyed from the root down.
+
+## One stored upload
+
+A file, a primary's copy and another island's copy now share `StoredUpload` for storing and building, and `CommandSeries` for proposing.
+The others on the list of repeated ideas stayed apart. `Staging`, `LargeUpload` and a primary's large delta store no upload: each part is applied at once, and becomes history. They now share `PackedPart`.
+`Inbox` parks messages that are out of order, and is a queue.
+
+## Wrong guesses, and what was not built
+
+- **Compression hid work from the checkpoint schedule.** A transaction of 110 MB shrank to almost nothing, and brought on no checkpoint, though a start would have gone through all of it. A fault script found that by reaching no verdict. A compressed value now weighs half its plain length.
+- **A compressed twin first had the name of 0.4's plain one,** so after the switch a useless twin could have counted. An independent reading found that. Its name now ends in `.zst`.
+- **zstd's level 1** missed most repeated signatures in a piece of history.
+- **Blob files for the log** would end its rewriting for every island. `salvage` would have to learn to read them, so it was not tried.
+- **Reusing the zone that was built for checking,** on the node that took it, would save about 0.7 s. Only a lone gateway would gain, and a command's result would rest on more than the log. It was not built.
+
+## What it costs
+
+- The parts of a signed copy are smaller and less tightly packed. What that adds on a link was not measured. Unsigned copies are as before.
+- A secondary must read 64 KiB, not 16, within its time limit for one message. A transfer may be up to 6% longer.
+- Each piece of a large transaction is compressed on the state loop. That was not timed on a drain.
+
+## What is left
+
+| job | where the time is |
+|---|---|
+| AXFR in | The zone is built to check it, and again from the log, one after the other. Logging parts as they arrive would overlap them, but a bad zone would then reach the log at every retry. A new process also spends 3 s of CPU compiling. |
+| first copy | The origin's link thread takes about 70 µs for each packet of 1.3 kB. The index takes 0.5 s after the last. |
+| re-signing | The transfer is read, judged, cut and applied in turn, and waits on the heap meanwhile. The collector is a quarter of its CPU, and the index of expiry times a third of the applying. |
+| the growing set | Each edit still checks and copies all the name's records: 0.8 ms on average, of about 4 ms for one update after another. |
+| AXFR out | A transfer takes 0.12 s. The script also counts the audit that a lone gateway makes after its start, 0.05 s for each. |
+| restore | Every subject visits each zone, on one thread. No visit is over a tenth of the time. |
+| dropping names | Each is a request, a reply and three reads of the store. A request to forget a whole subtree would need a change of the protocol. |
