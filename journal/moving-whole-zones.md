@@ -34,7 +34,7 @@ The inputs of `bench/bulk --seed 907` are a registry's delegations with random n
 At a tenth of the size the gains are smaller, as the compilers and the command's start are most of the time: `zone add` went from 3.3 s to 2.2, a first copy from 3.9 to 2.5, and a restore from 4.6 to 3.4.
 
 In 5 of the 12 large runs of a signed zone, three old and two new, the closing comparison with Knot broke off, so those results were not checked.
-The cut transfers were in Knot's order of names. Knot ends a connection whose reader pauses for half a second, and the benchmark now turns that off.
+The cut transfers were in Knot's order of names. Knot ends a connection whose reader pauses for half a second, and the benchmark now turns that off. One later run of both jobs was checked whole, and was right.
 
 The targets, by the independent check's scripts:
 

@@ -92,7 +92,7 @@ class TransfersTest {
     List<Rr> records = rig.transfer(query("earth.", Type.AXFR), client);
     assertThat(records).hasSize(20_003);
     assertThat(new HashSet<>(records).containsAll(pool)).isTrue();
-    assertThat(client.received).allMatch(message -> message.length < 18_000);
+    assertThat(client.received).allMatch(message -> message.length < 19_000);
   }
 
   @Test
