@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Type;
 
@@ -151,6 +152,11 @@ final class SocketIsland implements AutoCloseable {
 
   /** Makes the next serial, whose view the caller publishes. Its position is that serial. */
   View next() {
+    return next(List.of());
+  }
+
+  /** The same with more records. */
+  View next(List<Rr> more) {
     return CompletableFuture.supplyAsync(
             () -> {
               Draft draft = ledger.draft(EARTH);
@@ -159,7 +165,10 @@ final class SocketIsland implements AutoCloseable {
                   new Delta(
                       soa(serial),
                       List.of(),
-                      List.of(record("h" + serial + ".earth.", Type.A, "10.0.0.2"))));
+                      Stream.concat(
+                              Stream.of(record("h" + serial + ".earth.", Type.A, "10.0.0.2")),
+                              more.stream())
+                          .toList()));
               ledger.commit(draft);
               return new View(serial, voters, zones.snapshot());
             },

@@ -3,7 +3,9 @@ package interisland.serve.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.state.View;
+import interisland.zone.file.RecordText;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** BIND's {@code dig} and {@code nsupdate} check our signatures with their own code. */
@@ -41,10 +43,20 @@ class StockToolsIT {
           .contains("ANSWER: 200")
           .doesNotContain(unverified);
       assertThat(dig(island, SocketIsland.KEY, "earth.", "AXFR"))
-          .contains("XFR size: 207 records (messages 4")
+          .contains("XFR size: 207 records (messages 1")
           .doesNotContain(unverified);
       assertThat(dig(island, SocketIsland.KEY, "earth.", "IXFR=1"))
           .contains("XFR size: 11 records")
+          .doesNotContain(unverified);
+      View larger =
+          island.next(
+              IntStream.range(0, 700)
+                  .mapToObj(i -> RecordText.parse("m.earth. 60 TXT " + i + "x".repeat(240)))
+                  .toList());
+      island.nodes.forEach(node -> node.fence.publish(larger));
+      island.nodes.getFirst().fence.readAtLeast(5).join();
+      assertThat(dig(island, SocketIsland.KEY, "earth.", "AXFR"))
+          .contains("XFR size: 908 records (messages 4")
           .doesNotContain(unverified);
       assertThat(dig(island, SocketIsland.KEY.replace("AA", "BB"), "earth.", "AXFR"))
           .contains("BADSIG", "Transfer failed");
