@@ -24,27 +24,66 @@ final class Shedding {
 
   static final long RECOVERY_NANOS = 100_000_000;
 
+  private static final long LEAST_GATHERING_NANOS = 1_000_000;
+  private static final int MOST_BATCHES_ON_A_PATH = 16;
+  private static final int SMOOTHING_QUERIES = 4096;
+  private static final int BATCHES_A_SAMPLE = 256;
+
   private final UdpSocket socket;
   private long takenSinceEmpty;
   private long behindAt;
   private volatile boolean queueShort;
   private volatile long waitNanos;
 
+  /** The shortest wait in the last sample of batches. */
+  private volatile long pathNanos;
+
+  /** What one query usually takes to answer. It starts as a guess. */
+  private volatile long queryNanos = 4000;
+
+  private long leastNanos = WHOLE_WAIT_NANOS;
+  private int sampled;
+
   Shedding(UdpSocket socket) {
     this.socket = socket;
   }
 
-  /** Hears how long each batch took from the socket to its replies. */
-  void answered(long nanos) {
+  /**
+   * Hears of each batch that has been answered.
+   *
+   * @param nanos from the socket to its replies
+   * @param workNanos what writing and sending those took
+   */
+  synchronized void answered(int queries, long nanos, long workNanos) {
+    // A batch in which the worker lost its processor counts for little.
+    long usual = queries * queryNanos;
+    queryNanos += (Math.min(workNanos, 2 * usual) - usual) / SMOOTHING_QUERIES;
     waitNanos = Math.min(nanos, WHOLE_WAIT_NANOS);
+    leastNanos = Math.min(leastNanos, nanos);
+    if (++sampled == BATCHES_A_SAMPLE || nanos < pathNanos) {
+      pathNanos = leastNanos;
+      leastNanos = WHOLE_WAIT_NANOS;
+      sampled = 0;
+    }
   }
 
   /**
-   * How long after one batch a worker is to take its next. Batches that are taken together leave
-   * together, and until then all that arrives grows old in the socket.
+   * How many of a worker's batches may wait for the fence. On a long path it is as many as the
+   * worker can answer in one round trip: fewer would leave it idle, and more would be a queue.
    */
-  long spacingNanos() {
-    return queueShort ? waitNanos / UdpWorker.MAX_WAITING_BATCHES : 0;
+  int mostWaitingBatches() {
+    return Math.clamp(pathNanos / (UdpWorker.BATCH_SLOTS * queryNanos), UdpWorker.MAX_WAITING_BATCHES, MOST_BATCHES_ON_A_PATH);
+  }
+
+  /**
+   * Bounds how much longer a worker lets queries gather. They get at most half of the wait that the
+   * path leaves them. An overloaded worker spaces its batches evenly: those that are taken together
+   * leave together, and until then all that arrives grows old in the socket.
+   */
+  long nanosToGather(long wanted, long sinceLastBatch) {
+    long most = Math.max(LEAST_GATHERING_NANOS, (WHOLE_WAIT_NANOS - pathNanos) / 2);
+    long least = queueShort ? waitNanos / mostWaitingBatches() : 0;
+    return Math.max(least - sinceLastBatch, Math.min(wanted, most - sinceLastBatch));
   }
 
   /**
