@@ -29,7 +29,7 @@ final class ShardImage {
     /** For a table that is loaded or tidied. */
     SERVING(32, 160),
     /** For a shard that has filled up, and so is likely to again. */
-    BUSY(4, 160),
+    BUSY(Integer.getInteger("room",4), 160),
     BUILDING(1, 260);
 
     final int spareDivisor;
@@ -48,7 +48,9 @@ final class ShardImage {
     int capacity(long length, int prefix, int depth, int nextEntryBytes) {
       long place = ((2L * prefix + 1) * SPREAD) >> (depth + 1);
       long spare = length / spareDivisor * (SPREAD / 2 + place) / SPREAD;
-      return Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
+      int wanted = Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
+      int least = (int) Math.max(wanted - spare / 2, Integer.highestOneBit(wanted));
+      return this == BUSY ? OffHeap.gapWithin(least, wanted) : wanted;
     }
   }
 
