@@ -30,7 +30,7 @@ final class OffHeap {
   private static final long MIN_RETIRED_ALLOWANCE_BYTES = 16 << 20;
 
   /** Blocks are retired at the rate of edits, whatever the size of the zones. */
-  private static final long MAX_RETIRED_ALLOWANCE_BYTES = Long.getLong("allow", 48) << 20;
+  private static final long MAX_RETIRED_ALLOWANCE_BYTES = 64 << 20;
 
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
@@ -68,7 +68,7 @@ final class OffHeap {
     Hole hole =
         switch (place) {
           case ANYWHERE ->
-              { Hole best = BY_SIZE.ceiling(new Hole(0, bytes)); yield bytes < LARGE_BYTES || (best != null && best.bytes() == bytes) ? best : lowestHole(bytes); }
+              bytes < LARGE_BYTES ? BY_SIZE.ceiling(new Hole(0, bytes)) : lowestHole(bytes);
           case PACKED -> {
             Hole next = BY_ADDRESS.get(packedEnd);
             yield next != null && next.bytes() >= bytes
@@ -99,12 +99,6 @@ final class OffHeap {
     if (retiredBytes - leastRetiredSinceCollection > allowance) {
       collectSoon();
     }
-  }
-
-  /** The size of the largest gap within these bounds, or the upper one if there is none. */
-  static synchronized int gapWithin(int least, int most) {
-    Hole gap = BY_SIZE.floor(new Hole(Long.MAX_VALUE, most));
-    return Boolean.getBoolean("fit") && gap != null && gap.bytes() >= Math.max(least, LARGE_BYTES) ? (int) gap.bytes() : most;
   }
 
   static synchronized void collectSoon() {

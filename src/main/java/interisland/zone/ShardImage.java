@@ -19,6 +19,9 @@ final class ShardImage {
   /** Below the bits of a tag, so that its names share a shard. */
   private static final int MAX_DEPTH = 18;
 
+  /** In a table of about a gigabyte, half the room is worth twice the repacking. */
+  private static final int HUGE_DEPTH = 13;
+
   private static final int LEAST_SHARE_DIVISOR = 16;
   private static final int MIN_SPARE_BYTES = 128;
   private static final int MIN_SPARE_SLOTS = 6;
@@ -29,7 +32,7 @@ final class ShardImage {
     /** For a table that is loaded or tidied. */
     SERVING(32, 160),
     /** For a shard that has filled up, and so is likely to again. */
-    BUSY(Integer.getInteger("room",4), 160),
+    BUSY(4, 160),
     BUILDING(1, 260);
 
     final int spareDivisor;
@@ -47,10 +50,9 @@ final class ShardImage {
      */
     int capacity(long length, int prefix, int depth, int nextEntryBytes) {
       long place = ((2L * prefix + 1) * SPREAD) >> (depth + 1);
-      long spare = length / spareDivisor * (SPREAD / 2 + place) / SPREAD;
-      int wanted = Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
-      int least = (int) Math.max(wanted - spare / 2, Integer.highestOneBit(wanted));
-      return this == BUSY ? OffHeap.gapWithin(least, wanted) : wanted;
+      int divisor = this == BUSY && depth >= HUGE_DEPTH ? 2 * spareDivisor : spareDivisor;
+      long spare = length / divisor * (SPREAD / 2 + place) / SPREAD;
+      return Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
     }
   }
 
