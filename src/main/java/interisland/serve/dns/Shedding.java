@@ -72,7 +72,12 @@ final class Shedding {
    * worker can answer in one round trip: fewer would leave it idle, and more would be a queue.
    */
   int mostWaitingBatches() {
-    return Math.clamp(pathNanos / (UdpWorker.BATCH_SLOTS * queryNanos), UdpWorker.MAX_WAITING_BATCHES, MOST_BATCHES_ON_A_PATH);
+    // An overloaded worker also needs time to drop.
+    long nanos = queueShort ? pathNanos * 2 / 3 : pathNanos;
+    return Math.clamp(
+        nanos / (UdpWorker.BATCH_SLOTS * queryNanos),
+        UdpWorker.MAX_WAITING_BATCHES,
+        MOST_BATCHES_ON_A_PATH);
   }
 
   /**

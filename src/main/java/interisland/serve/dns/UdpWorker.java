@@ -143,7 +143,8 @@ final class UdpWorker {
   }
 
   private long nanosToGather(long now) {
-return shedding.nanosToGather(pace.nanosToGather(now, rounds.nanosToGather(now)), now - admittedAt);
+    return shedding.nanosToGather(
+        pace.nanosToGather(now, rounds.nanosToGather(now)), now - admittedAt);
   }
 
   private void receive(long now) {

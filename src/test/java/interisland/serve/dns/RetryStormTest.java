@@ -136,7 +136,7 @@ class RetryStormTest {
     long gather = lobby.isEmpty() ? 0 : lobby.getLast().taken() + Math.min(round, 5 * MS) - now;
     if (socket.isEmpty()
         || lobby.size() >= shedding.mostWaitingBatches()
-|| shedding.nanosToGather(pace.nanosToGather(now, gather), now - admittedAt) > 0) {
+        || shedding.nanosToGather(pace.nanosToGather(now, gather), now - admittedAt) > 0) {
       return 0;
     }
     List<Query> queries = new ArrayList<>();
