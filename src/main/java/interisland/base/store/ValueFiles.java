@@ -100,7 +100,8 @@ final class ValueFiles {
     private long number;
     private long size;
 
-    FiledValue append(byte[] value) {
+    FiledValue append(byte[] plain) {
+      byte[] value = FiledValue.stored(plain);
       if (size >= FILE_BYTES) {
         seal();
       }
@@ -122,7 +123,7 @@ final class ValueFiles {
         throw unwritable(e);
       }
       size += HEADER_BYTES + value.length;
-      return new FiledValue(number, size - value.length, value.length, checksum);
+      return new FiledValue(number, size - value.length, value.length, checksum, plain.length);
     }
 
     void seal() {

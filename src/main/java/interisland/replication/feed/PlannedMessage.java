@@ -73,6 +73,17 @@ final class PlannedMessage {
                 beatAt,
                 plan.instalment() == null ? null : plan.instalment().marks(),
                 message);
+    if (plan.message() == null) {
+      context
+          .replica()
+          .loop()
+          .execute(
+              () -> {
+                command = () -> new FeedCommand.SendPart(send.apply(new byte[0]), others);
+                proposeInTurn();
+              });
+      return;
+    }
     encodings.encode(
         feed,
         plan,

@@ -42,7 +42,12 @@ final class Columns {
 
   /** Packs a part of a zone's copy. */
   byte[] pack() {
-    return PackedColumns.pack(fields());
+    return PackedColumns.pack(fields(), PackedColumns::pack);
+  }
+
+  /** As {@link #pack}, at one level of zstd's. */
+  byte[] packAt(int level) {
+    return PackedColumns.pack(fields(), (_, plain) -> PackedColumns.packAt(level, plain));
   }
 
   byte[][] fields() {

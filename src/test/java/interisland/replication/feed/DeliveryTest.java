@@ -9,6 +9,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -17,9 +19,12 @@ import interisland.zone.journal.Draft;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest {
   private final Archipelago sea = new Archipelago("earth-mars");
@@ -34,6 +39,36 @@ class DeliveryTest {
           return false;
         },
         millis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstPartsOfACopyLeaveBeforeItsLastIsMade(boolean makerRestarts) {
+    sea.awaitEqual("earth", earth, mars);
+    int kept = keptCopies();
+    earth.add("big.earth", 200_000);
+    BooleanSupplier begun =
+        () -> {
+          earth.feeds.lead(); // here a whole copy is made between two of the leader's own turns
+          return sea.network.sent.stream()
+              .anyMatch(sent -> sent.channel() == Transport.Channel.COPY);
+        };
+    assertThat(sea.scheduler.runUntil(begun, 60_000)).isTrue();
+    assertThat(keptCopies()).isEqualTo(kept);
+    earth.edit("big.earth");
+    if (makerRestarts) {
+      earth.restart();
+    }
+    sea.awaitEqual("big.earth", earth, mars);
+    assertThat(keptCopies()).isEqualTo(kept + 1);
+  }
+
+  private int keptCopies() {
+    earth.feeds.flush();
+    return new StoredMap<>(
+            earth.replica.state.store(), FeedTable.COPIES.key("earth"), Copies.Kept.class)
+        .keys()
+        .size();
   }
 
   @Test
