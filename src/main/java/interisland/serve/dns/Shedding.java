@@ -10,6 +10,8 @@ import interisland.base.udp.UdpSocket;
 final class Shedding {
   static final long MAX_AGE_NANOS = 12_000_000;
 
+  private static final long RETRY_NANOS = 20_000_000;
+
   /** For the socket and the fence together. A batch's first query is older than its last. */
   private static final long WHOLE_WAIT_NANOS = 16_000_000;
 
@@ -18,6 +20,9 @@ final class Shedding {
 
   /** A socket's worth. So a burst that the socket could hold is answered whole, however slowly. */
   static final int BURST_QUERIES = 8192;
+
+  /** On a long path, where any hiccup makes queries old, so many are answered all the same. */
+  private static final int HICCUP_QUERIES = 768;
 
   /** More than a short queue holds. */
   private static final int STILL_BEHIND_QUERIES = 2048;
@@ -100,9 +105,12 @@ final class Shedding {
    */
   synchronized boolean drops(int taken, boolean full, long ageNanos, long now) {
     takenSinceEmpty = full ? takenSinceEmpty + taken : 0;
+    boolean far = pathNanos > WHOLE_WAIT_NANOS / 2;
     // Dropping empties the socket, so what follows soon is no new burst.
-    boolean standing = takenSinceEmpty > (queueShort ? 0 : BURST_QUERIES);
-    long allowed = Math.clamp(WHOLE_WAIT_NANOS - waitNanos, LEAST_AGE_NANOS, MAX_AGE_NANOS);
+    boolean standing = takenSinceEmpty > (!queueShort ? BURST_QUERIES : far ? HICCUP_QUERIES : 0);
+    // On a long path queries gather only briefly, so a batch's first is hardly older than its last.
+    long whole = far ? RETRY_NANOS : WHOLE_WAIT_NANOS;
+    long allowed = Math.clamp(whole - waitNanos, LEAST_AGE_NANOS, MAX_AGE_NANOS);
     boolean old = standing && ageNanos > allowed;
     if (old || takenSinceEmpty > STILL_BEHIND_QUERIES) {
       behindAt = now;
