@@ -59,6 +59,10 @@ record MessageRouter(
         }
         if (hello.condition() == Condition.RECOVERING) {
           peers.consentToRefill(from);
+          if (driver != null && driver.isLeader()) {
+            // It learns whom to ask from a greeting.
+            node.report();
+          }
         }
         node.recover();
       }

@@ -65,6 +65,7 @@ import org.slf4j.LoggerFactory;
 final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRouter.Node {
   private static final int TICK_MS = 500;
 
+  private static final int REGREET_MS = 125;
   private static final int RETRY_TICKS = 4;
 
   /** Over twice {@link Peers#FRESH_MS}, so that of two who would leave, one hears the other. */
@@ -240,6 +241,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     new PeerInbox(self, environment, peers, this::guarded, router::handle).listen(this::hungUp);
     guarded(this::tick);
     environment.raft().repeat(TICK_MS, () -> guarded(this::tick));
+    // Replies to the first greeting may go into connections that the peers have yet to renew.
+    for (int delayMs = REGREET_MS;
+        delayMs < TICK_MS && condition == Condition.RECOVERING;
+        delayMs += REGREET_MS) {
+      environment.raft().schedule(delayMs, () -> guarded(this::report));
+    }
   }
 
   void close() {
