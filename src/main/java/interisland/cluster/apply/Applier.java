@@ -281,10 +281,7 @@ public final class Applier {
     }
     beginDraft(checkpoint);
     LOG.info("opened the checkpoint at {}", drafted);
-    if (source.orderedSkip() <= drafted) {
-      stretches.redoOwn(mark -> holds(source, mark));
-      drafted = state.mark().position();
-    }
+    redoOwn(source, false);
     LOG.info("at {} by its own effects", drafted);
     Return way =
         new Return(
@@ -293,6 +290,13 @@ public final class Applier {
             after -> environment.raft().execute(() -> listener.wantsEffects(after)));
     returning = way;
     watchDraft(way);
+  }
+
+  private void redoOwn(LogStore source, boolean all) {
+    if (source.orderedSkip() <= drafted) {
+      stretches.redoOwn(mark -> holds(source, mark), all);
+      drafted = state.mark().position();
+    }
   }
 
   /** A node whose peers give it nothing, as when it is alone, still has a status to report. */
@@ -321,11 +325,11 @@ public final class Applier {
   private boolean isEntryDue(LogStore source, Return way, long limit) {
     List<Effects> run = way.take(state.mark().position(), limit, state.isDraft());
     if (!run.isEmpty() || (state.isDraft() && way.needsMachine(drafted))) {
-      guarded(source, () -> redo(run));
+      guarded(source, () -> redo(source, run));
       wake();
       return false;
     }
-    way.askForTheRest(state.mark().position());
+    way.askForTheRest(state.mark().position(), state.isDraft());
     if (state.isDraft()) {
       return false;
     }
@@ -333,18 +337,25 @@ public final class Applier {
       LOG.info("at {} by the leader's effects, with the log committed to {}", applied, limit);
       returning = null;
       returned = true;
-      proposer.restored(state.mark().voters());
+      guarded(source, () -> proposer.returned(state));
       schedule.returned();
+      // Joining goes before the next entry, which may take long in code that has yet to run.
+      wake();
+      return false;
     }
-    return returned || way.hasGapAfter(applied);
+    return way.hasGapAfter(applied);
   }
 
   /** A draft stays one for as long as there are effects for it. */
-  private void redo(List<Effects> run) {
+  private void redo(LogStore source, List<Effects> run) {
     stretches.redo(run);
     if (state.isDraft() && !run.isEmpty()) {
       drafted = state.mark().position();
     } else {
+      if (state.isDraft()) {
+        redoOwn(source, true);
+        proposer.announce();
+      }
       show();
       failures.applied(applied, new ReplicatedState.Nothing());
     }
@@ -438,6 +449,10 @@ public final class Applier {
   private void passed(LogRecord entry, ReplicatedState.Outcome outcome, long start) {
     applied = entry.position();
     stretches.applied(environment.state().nanos() - start);
+    if (outcome instanceof ReplicatedState.Opened) {
+      // A node that returns is about to ask for these effects.
+      stretches.end();
+    }
     schedule.applied(entry.operation().length);
     failures.applied(applied, outcome);
     witnesses.applied();

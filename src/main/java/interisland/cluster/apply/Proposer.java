@@ -143,6 +143,33 @@ public final class Proposer {
     restart("this node fell behind its island");
   }
 
+  /** Asks for the first session while the node still returns, so that effects may bring it. */
+  void announce() {
+    toLeader.accept(new Operation.Open(self, nonce).encode());
+  }
+
+  /** The return is over. Nothing has been sent but what {@link #announce} did. */
+  void returned(ReplicatedState state) {
+    voter = state.mark().voters().contains(self);
+    idleTicks = 0;
+    awaitedPosition = 0;
+    long opened = state.sessionOf(new Operation.Open(self, nonce));
+    if (opened != 0) {
+      begin(opened);
+    } else {
+      resend();
+      pump();
+    }
+  }
+
+  private void begin(long id) {
+    session = id;
+    idleTicks = 0;
+    current = true;
+    joined.complete(id);
+    pump();
+  }
+
   void applied(ReplicatedState.Outcome outcome, Mark mark) {
     if (voter != mark.voters().contains(self)) {
       restored(mark.voters());
@@ -150,11 +177,7 @@ public final class Proposer {
     switch (outcome) {
       case ReplicatedState.Opened(Operation.Open open, long id) when open.member().equals(self) -> {
         if (open.nonce() == nonce && session == 0) {
-          session = id;
-          idleTicks = 0;
-          current = true;
-          joined.complete(id);
-          pump();
+          begin(id);
         } else if (session != 0) {
           restart("a late message ended this node's session");
         }

@@ -362,6 +362,12 @@ public final class ReplicatedState {
     return new Opened(open, position);
   }
 
+  /** The session that this request has opened, or 0 if it has not, or that has ended. */
+  long sessionOf(Open open) {
+    Session session = session(open.member());
+    return session != null && session.nonce() == open.nonce() ? session.id() : 0;
+  }
+
   private Outcome run(Batch batch, long position) {
     Member member = batch.member();
     Session session = session(member);

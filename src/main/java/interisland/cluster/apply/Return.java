@@ -37,7 +37,7 @@ public final class Return {
   private long waitingBytes;
   private long reached;
   private long asked = -1;
-  private boolean askedWithNoneWaiting;
+  private boolean mayBeLastQuestion;
   private boolean atEnd = true;
   private boolean ended;
 
@@ -92,7 +92,7 @@ public final class Return {
     reached = effects.isEmpty() ? after : effects.getLast().to().position();
     atEnd = bytes < EffectLog.READ_BYTES;
     drained |= atEnd;
-    ended |= atEnd && askedWithNoneWaiting && bytes < LAST_BYTES;
+    ended |= atEnd && mayBeLastQuestion && bytes < LAST_BYTES;
     asked = -1;
     silentTicks = 0;
     askAhead();
@@ -141,11 +141,15 @@ public final class Return {
     return !waiting.isEmpty() && waiting.element().from() > applied;
   }
 
-  /** Called when nothing is being redone, so that the answer is all that the node still lacks. */
-  synchronized void askForTheRest(long applied) {
+  /**
+   * Called when nothing is being redone, so that the answer is all that the node still lacks.
+   *
+   * @param forDraft whether the machine has yet to load, so that another question is to follow
+   */
+  synchronized void askForTheRest(long applied, boolean forDraft) {
     if (asked < 0 && !ended && waiting.isEmpty()) {
       asked = Math.max(applied, reached);
-      askedWithNoneWaiting = true;
+      mayBeLastQuestion = !forDraft;
       send();
     }
   }
@@ -153,7 +157,7 @@ public final class Return {
   private void askAhead() {
     if (asked < 0 && !ended && !atEnd && waitingBytes < WINDOW_BYTES) {
       asked = reached;
-      askedWithNoneWaiting = false;
+      mayBeLastQuestion = false;
       send();
     }
   }

@@ -3,6 +3,7 @@ package interisland.cluster.apply;
 import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Effects;
 import interisland.cluster.log.Mark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -48,7 +49,7 @@ final class Stretches {
     stretchNanos += nanos;
     if (stretchNanos >= MAX_NANOS
         || state.stretchBytes() >= MAX_BYTES
-        || state.mark().position() - state.stretchFrom() >= MAX_ENTRIES) {
+        || state.mark().position() % MAX_ENTRIES == 0) {
       end();
     }
   }
@@ -78,17 +79,31 @@ final class Stretches {
     }
   }
 
-  /** In a new draft, redoes this node's own effects for as long as they pass the test. */
-  void redoOwn(Predicate<Mark> isLogged) {
-    for (long before = -1; before != state.mark().position(); ) {
-      before = state.mark().position();
+  /**
+   * Redoes this node's own effects in a draft, for as long as they pass the test.
+   *
+   * @param all false to stop where the peers' stretches end too, so that theirs lead on from there
+   */
+  void redoOwn(Predicate<Mark> isLogged, boolean all) {
+    List<Effects> held = new ArrayList<>();
+    for (long before = -1, at = state.mark().position(); before != at; ) {
+      before = at;
       for (Effects effects : Effects.parse(state.cluster(), log.read(before))) {
-        if (effects.from() == state.mark().position() && isLogged.test(effects.to())) {
-          var _ = state.redo(effects);
-          totalBytes += effects.ownWeight();
+        if (effects.from() == at && isLogged.test(effects.to())) {
+          at = effects.to().position();
+          held.add(effects);
+          if (all || endsEverywhere(effects)) {
+            held.forEach(each -> totalBytes += state.redo(each).ownWeight());
+            held.clear();
+          }
         }
       }
     }
+  }
+
+  /** A stretch of twice the usual limit has a last entry that passes the limit by itself. */
+  private static boolean endsEverywhere(Effects stretch) {
+    return stretch.to().position() % MAX_ENTRIES == 0 || stretch.size() >= 2 * MAX_BYTES;
   }
 
   private void keep(Effects effects) {

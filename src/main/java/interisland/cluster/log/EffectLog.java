@@ -2,6 +2,8 @@ package interisland.cluster.log;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
@@ -51,6 +53,10 @@ public final class EffectLog {
   private final Set<Path> unsynced = new LinkedHashSet<>();
   private long unsyncedBytes;
   private long newestBytes = FILE_BYTES;
+
+  /** Whether a file has been begun since {@link #open}. */
+  private boolean begun;
+
   private volatile long keptAfter;
   private volatile long keptBytes = Long.MAX_VALUE;
 
@@ -62,6 +68,7 @@ public final class EffectLog {
   /** Finds what the folder holds. What is added next starts a new file. */
   public void open() {
     weights.clear();
+    begun = false;
     newestBytes = FILE_BYTES;
     tolerantly(
         () -> {
@@ -195,11 +202,24 @@ public final class EffectLog {
       weights.remove(later);
       delete(later);
     }
+    if (!begun && !weights.isEmpty()) {
+      var _ = quietly(() -> cut(weights.lastKey(), from));
+    }
+    begun = true;
     Folders.delete(values(from));
     trim();
     unsynced.add(Folders.create(folder));
     weights.put(from, 0L);
     newestBytes = 0;
+  }
+
+  /** Drops a file's frames from a position on. They would lead a reader past their successors. */
+  private void cut(long name, long position) throws IOException {
+    try (FileChannel file = FileChannel.open(file(name), READ, WRITE)) {
+      for (Frame first : find(file, position, 1)) {
+        file.truncate(first.start());
+      }
+    }
   }
 
   /** Deletes the files that need not be kept. */

@@ -36,6 +36,32 @@ class ReturnTest {
     assertThat(follower.machine.work).isLessThan(FEW);
   }
 
+  /** Each slow command ends a stretch where the leader's goes on. */
+  @Test
+  void aNodeWhoseLastStretchEndedEarlyJoinsAgainAndAgainWithoutApplyingACommand() {
+    island.assertConverges();
+    Node follower = island.followers().getFirst();
+    for (int turn = 0; turn < 3; turn++) {
+      island.write(island.leader(), 150);
+      follower.machine.failsOn =
+          _ -> {
+            follower.lostNanos += 30_000_000;
+            return false;
+          };
+      island.write(island.leader(), 3);
+      island.run(1000);
+      Folders.list(effects(follower)).forEach(follower.disk::sync);
+      follower.kill();
+      island.write(island.leader(), 150);
+      island.await(island.leader().propose(300 << 10));
+      follower.start();
+      island.run(3000);
+      assertThat(follower.log.joined()).isDone();
+      assertThat(follower.machine.work).isZero();
+    }
+    island.assertConverges();
+  }
+
   @Test
   void aWholeIslandGoesOnFromItsOwnEffects() {
     island.write(island.leader(), MISSED);

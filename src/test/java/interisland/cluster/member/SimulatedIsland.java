@@ -47,6 +47,9 @@ public final class SimulatedIsland {
     /** How much longer than usual each piece of background work takes. */
     long backgroundMs;
 
+    /** Time that its state loop seems to have spent besides. */
+    public long lostNanos;
+
     Node(String name) {
       member = new Member(name, name + ":1");
     }
@@ -92,7 +95,7 @@ public final class SimulatedIsland {
       return new Loop() {
         @Override
         public long nanos() {
-          return loop.nanos() + (machine == null ? 0 : machine.work * commandNanos);
+          return loop.nanos() + (machine == null ? 0 : machine.work * commandNanos) + lostNanos;
         }
 
         @Override
