@@ -22,10 +22,10 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
 | [waiting-for-replies](waiting-for-replies.md) | holding a miss on a short link |
-| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, and transfers without a key |
+| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, transfers without a key, and containers |
 | [diagnosis](diagnosis.md) | explaining a lookup, the orders' history, and a health that tells the truth |
 | [refresh-by-use](refresh-by-use.md) | what outside names cost, pacing, moved aliases and a second address |
-| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
+| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, the rate of denials, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates
 
@@ -489,6 +489,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
+| `fast_giver_lowers_ceiling` | fixed | [notes](bugs/fast_giver_lowers_ceiling.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |

@@ -65,7 +65,19 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
     assertThat(alarms.active()).isEmpty();
 
     assertThat(link.receive(damaged)).isEmpty();
-    assertThat(alarms.active()).singleElement().asString().contains("3 bundles", "CRC is wrong");
+    assertThat(alarms.active()).singleElement().asString().contains("3 bundles", "damaged");
+  }
+
+  @Test
+  void everyBitOfAPayloadIsChecked() {
+    byte[] sound = probe(NOW);
+    int end = sound.length - 1;
+    for (int bit = 8 * (end - Bundle.decode(sound).payload().length); bit < 8 * end; bit++) {
+      byte[] damaged = sound.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThat(link.receive(damaged)).isEmpty();
+    }
+    assertThat(link.receive(sound)).isPresent();
   }
 
   @Test
