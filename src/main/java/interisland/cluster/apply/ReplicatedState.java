@@ -109,6 +109,10 @@ public final class ReplicatedState {
    */
   void beginDraft(Checkpoint checkpoint) {
     dropDraft();
+    if (working != null) {
+      // Damage that a reader still meets in the last store says nothing of the draft.
+      store.onDamage(_ -> {});
+    }
     Path folder = data.newScratch("state");
     try {
       Store rows = data.disk().openCopy(checkpoint.store(), folder);

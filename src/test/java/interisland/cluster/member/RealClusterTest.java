@@ -231,6 +231,8 @@ class RealClusterTest {
     while (nodes[0].machine.restores == restores) {
       Thread.sleep(20);
     }
+    // The end of that task fails whatever has been proposed until then.
+    CompletableFuture.runAsync(() -> {}, nodes[0].state).get(60, TimeUnit.SECONDS);
     assertAllAgree();
     assertThat(LongStream.rangeClosed(1, commands)).allMatch(nodes[0].machine::holds);
     assertThat(Files.exists(data.resolve("set-aside"))).isEqualTo(shared);
