@@ -28,6 +28,10 @@ final class OffHeap {
   private static final long LONG_STRETCH_BYTES = 16 << 20;
   private static final long BLOCK_ALIGNMENT = 64;
   private static final long MIN_RETIRED_ALLOWANCE_BYTES = 16 << 20;
+
+  /** Blocks are retired at the rate of edits, whatever the size of the zones. */
+  private static final long MAX_RETIRED_ALLOWANCE_BYTES = 64 << 20;
+
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle ALIGNED_ALLOC =
@@ -91,7 +95,11 @@ final class OffHeap {
    */
   static synchronized void retire(long bytes) {
     retiredBytes += bytes;
-    long allowance = Math.max(MIN_RETIRED_ALLOWANCE_BYTES, (allocatedBytes - retiredBytes) / 8);
+    long allowance =
+        Math.clamp(
+            (allocatedBytes - retiredBytes) / 8,
+            MIN_RETIRED_ALLOWANCE_BYTES,
+            MAX_RETIRED_ALLOWANCE_BYTES);
     if (retiredBytes - leastRetiredSinceCollection > allowance) {
       collectSoon();
     }

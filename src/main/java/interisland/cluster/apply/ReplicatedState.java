@@ -109,6 +109,10 @@ public final class ReplicatedState {
    */
   void beginDraft(Checkpoint checkpoint) {
     dropDraft();
+    if (working != null) {
+      // Damage that a reader still meets in the last store says nothing of the draft.
+      store.onDamage(_ -> {});
+    }
     Path folder = data.newScratch("state");
     try {
       Store rows = data.disk().openCopy(checkpoint.store(), folder);
@@ -360,6 +364,12 @@ public final class ReplicatedState {
     endSession(open.member());
     save(open.member(), new Session(position, open.nonce(), 0, 0));
     return new Opened(open, position);
+  }
+
+  /** The session that this request has opened, or 0 if it has not, or that has ended. */
+  long sessionOf(Open open) {
+    Session session = session(open.member());
+    return session != null && session.nonce() == open.nonce() ? session.id() : 0;
   }
 
   private Outcome run(Batch batch, long position) {
