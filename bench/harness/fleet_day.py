@@ -41,7 +41,7 @@ class Day:
         self.figures |= {
             "seconds": round(seconds, 1),
             "median_link_bytes": median_high(carried),
-            "leader_cpu_ms": round(spent["cpu_milliseconds"]),
+            "leader_cpu_ms": round(1000 * spent["cpu_seconds"]),
             "leader_written_kb": round(spent["written_bytes"] / 1000),
             "leader_mib": round(usages[url]["resident_bytes"] / 2**20),
         }

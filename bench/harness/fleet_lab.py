@@ -125,7 +125,7 @@ class FleetLab:
         return found[0]
 
     def usage(self, url: str) -> dict[str, float]:
-        """A gateway's `cpu_milliseconds`, `written_bytes` and `resident_bytes`."""
+        """A gateway's `cpu_seconds`, `written_bytes` and `resident_bytes`."""
         pattern = r"^interisland_process_(\w+?)(?:_total)? (\S+)"
         found = re.findall(pattern, self.web.text(f"{url}/metrics"), re.M)
         return {name: float(value) for name, value in found}
