@@ -82,6 +82,14 @@ A packet that a deposed leader logs stops the stopwatch, or the holder's next co
 
 The rule costs one entry for each election, and about 7 bytes on a leader's command. Each election makes ages read up to 10 s too high for a round trip.
 
+## The plan was a clock too
+
+Seed 843087 then dated a heartbeat 2.7 s too late, with a sound stopwatch. Other parties had a new plan first, and took one packet by a shortcut. The reader credited it with the old plan's journey, and that sample stayed the best for ever.
+Its trace showed a second way: an island whose clock was fast looked its packets' waits up at the wrong hour, and was 1.2 s out. A hub would pass that on. With real plans, both errors could be hours.
+
+So the table's choice of the plan's earliest arrival was wrong. Only the light time counts now, and not even that for a packet from before the directory's last change.
+Ages read too high by the shortest wait at relays, and by the light time for a round trip after each such change.
+
 ## What it costs
 
 - About 16 bytes on each heartbeat and reply, and 6 on each acknowledgement, request and control message. These are counted from the layout.

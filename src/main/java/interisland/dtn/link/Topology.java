@@ -22,12 +22,14 @@ public final class Topology {
   private final Federation federation;
   private final Routes routes;
   private final Keyring keyring;
+  private final long edition;
   private final Map<String, Party> byName = new HashMap<>();
   private final Map<Long, Party> byNumber = new HashMap<>();
   private final Set<String> custodians = new TreeSet<>();
 
   public Topology(Federation federation, Routes routes, Keyring keyring) {
     this.federation = federation;
+    edition = federation.versions().values().stream().mapToLong(Long::longValue).sum();
     this.routes = routes;
     this.keyring = keyring;
     for (Party party : federation.parties()) {
@@ -50,6 +52,11 @@ public final class Topology {
 
   public Federation federation() {
     return federation;
+  }
+
+  /** Changes with each statement that amends the federation, even one that undoes another. */
+  public long edition() {
+    return edition;
   }
 
   public Routes routes() {

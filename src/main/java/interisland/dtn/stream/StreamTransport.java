@@ -264,7 +264,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   @Override
   public long writtenAfter(String from, Echo echo) {
-    return correspondents.change(from).timeliness.writtenAfter(echo, from, routes(), replica);
+    return correspondents.change(from).timeliness.writtenAfter(echo, from, topology(), replica);
   }
 
   @Override

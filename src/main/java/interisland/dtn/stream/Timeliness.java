@@ -3,6 +3,7 @@ package interisland.dtn.stream;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.cluster.state.StateContext;
+import interisland.dtn.link.Topology;
 import interisland.federation.plan.Routes;
 import java.util.Comparator;
 import java.util.Objects;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out how early another island's messages can have been written. Its elapsed time never runs
  * fast, so a message is no earlier than the arrival of a packet of ours plus the elapsed time
- * since. The bound is too early by whatever that packet waited unplanned, and by any time that the
+ * since. The bound is too early by whatever that packet waited on its way, and by any time that the
  * island had no leader. So the best one is kept, until a later round trip betters it.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -24,8 +25,12 @@ final class Timeliness {
   /** A stamp's remainder by this number says how often our clocks had been set back. */
   private static final int GENERATIONS = 8;
 
-  /** One island's mission time, and the other's elapsed time at a moment that is no earlier. */
-  private record Pair(long time, long elapsed) {
+  /**
+   * One island's mission time, and the other's elapsed time at a moment that is no earlier.
+   *
+   * @param lightMs the part of the time that rests on the plan
+   */
+  private record Pair(long time, long elapsed, long lightMs) {
     long timeAt(long later) {
       return time + (later - elapsed) - (later - elapsed) / DRIFT;
     }
@@ -40,6 +45,11 @@ final class Timeliness {
   /** How often our clocks have been set back. */
   private int setBacks;
 
+  /** The {@link Topology#edition} that was last seen, and our time when it was first seen. */
+  private long edition;
+
+  private long editionSince;
+
   /** Our time for a packet, rounded down so that its echo shows whether it has been corrected. */
   long stamp(long now) {
     return now - Math.floorMod(now - setBacks, GENERATIONS);
@@ -48,16 +58,17 @@ final class Timeliness {
   /** Our clocks were ahead, and so was every stamp that they gave. */
   void setBack(long byMs) {
     setBacks++;
-    best = best == null ? null : new Pair(best.time - byMs, best.elapsed);
+    editionSince -= byMs;
+    best = best == null ? null : new Pair(best.time - byMs, best.elapsed, best.lightMs);
   }
 
   void heard(long theirTime, StateContext replica) {
-    heard = new Pair(theirTime, replica.beginWait());
+    heard = new Pair(theirTime, replica.beginWait(), 0);
   }
 
   /** Both islands are being founded now, and elapsed time begins as mission time. */
   void foundedTogether(long now) {
-    best = new Pair(now, now);
+    best = new Pair(now, now, 0);
   }
 
   Echo echo(StateContext replica) {
@@ -68,7 +79,14 @@ final class Timeliness {
   }
 
   /** See {@link Transport#writtenAfter}. */
-  long writtenAfter(Echo echo, String island, Routes routes, StateContext replica) {
+  long writtenAfter(Echo echo, String island, Topology topology, StateContext replica) {
+    if (topology.edition() != edition) {
+      // Others may have had the new plan first, and sent our packets by a shorter way.
+      edition = topology.edition();
+      editionSince = replica.time();
+      best = best == null ? null : new Pair(best.time - best.lightMs, best.elapsed, 0);
+    }
+    Routes routes = topology.routes();
     // A bound that lies in the future rests on a time or a plan of ours that has been corrected.
     long limit = replica.time() + 2 * replica.toleranceMs();
     boolean overtaken = best != null && best.elapsed > echo.elapsed();
@@ -84,13 +102,23 @@ final class Timeliness {
     return latest == null ? 0 : Math.clamp(latest.timeAt(echo.elapsed()), 0, replica.time());
   }
 
-  /** Our packet arrived after it was sent, and no sooner than the plan lets it. */
+  /**
+   * Our packet arrived after it was sent, by at least the light time. Its planned waits do not
+   * count, since a wrong clock looks them up at the wrong hour.
+   */
   private Stream<Pair> pairs(Echo echo, String island, Routes routes, StateContext replica) {
     long sentAt = echo.sentAt();
     if (sentAt == 0 || sentAt != stamp(sentAt) || sentAt > replica.time() + replica.toleranceMs()) {
       return Stream.empty();
     }
-    long arrival = routes.arrival(replica.island(), island, sentAt).orElse(sentAt);
-    return Stream.of(sentAt, arrival).map(time -> new Pair(time, echo.elapsed() - echo.sinceMs()));
+    long lightMs =
+        sentAt < editionSince
+            ? 0
+            : routes.route(replica.island(), island, sentAt).stream()
+                .flatMap(route -> route.hops().stream())
+                .mapToLong(hop -> hop.arrivalMs() - hop.departureMs())
+                .sum();
+    return Stream.of(0L, lightMs)
+        .map(light -> new Pair(sentAt + light, echo.elapsed() - echo.sinceMs(), light));
   }
 }
