@@ -6,6 +6,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dtn.bundle.Bundle;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import org.junit.jupiter.api.Test;
@@ -44,9 +45,12 @@ class CleanHopTest {
     assertThat(space.runUntil(() -> b.read("a", Channel.REQUEST) == 1, lightMs + SECOND)).isTrue();
     space.run(2 * lightMs);
 
-    // Nothing else is of its size.
+    // Its copies and repairs are of its size. So may the last packets of the changes be.
     assertThat(
-            space.recorded.stream().filter(each -> each.length > 600 && each.length < 800).count())
+            space.recorded.stream()
+                .filter(each -> each.length > 600 && each.length < 800)
+                .filter(each -> Bundle.decode(each).payload()[0] != Space.SOURCE_FRAME)
+                .count())
         .isBetween(1L, (long) limit);
   }
 

@@ -38,7 +38,7 @@ final class Space {
   /** What a connection takes. */
   static final int LARGEST_BUNDLE = 40_000;
 
-  private static final byte SOURCE_FRAME = 0x20;
+  static final byte SOURCE_FRAME = 0x20;
   private static final byte LONE_FRAME = 0x29;
   private static final byte ONCE_FRAME = 0x2a;
 
