@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a fleet costs, in bytes and rows. */
 class FleetTest {
@@ -27,15 +29,38 @@ class FleetTest {
     assertThat((Long) events.getLast().get("tickets_answered")).isGreaterThan(40);
   }
 
+  /** The first site keeps deposits, and so still hears of every join. */
   @Test
-  void aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet() {
-    assertThat(bytesOfAJoinUnderOwnSuffix(60)).isLessThan(bytesOfAJoinUnderOwnSuffix(12) + 50);
+  void aJoinCostsEachOtherLinkUnderAKilobyteEachWay() {
+    Fleet fleet = settled(40);
+    Site keeper = fleet.sites.getFirst();
+    Site plain = fleet.sites.get(1);
+    long there = fleet.bytesTo(keeper);
+    long both = fleet.bytes(keeper);
+    long plainBoth = fleet.bytes(plain);
+
+    Site novice = fleet.join();
+    fleet.world.run(20 * SECOND);
+
+    assertThat(fleet.bytesTo(keeper) - there).isLessThan(1000);
+    assertThat(fleet.bytes(keeper) - both).isLessThan(1500);
+    assertThat(fleet.bytes(plain)).isEqualTo(plainBoth);
+    fleet.clients.ask(Fleet.gateway(keeper), Fleet.apex(novice.name()), 0);
+    fleet.await(List.of(keeper), fleet.clients::isAnswered, MINUTE);
   }
 
-  private static long bytesOfAJoinUnderOwnSuffix(int sites) {
+  /** At a site that keeps deposits, and at one that does not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet(int at) {
+    assertThat(bytesOfAJoinUnderOwnSuffix(60, at))
+        .isLessThan(bytesOfAJoinUnderOwnSuffix(12, at) + 50);
+  }
+
+  private static long bytesOfAJoinUnderOwnSuffix(int sites, int at) {
     Fleet fleet = new Fleet(sites, 100, 1, Name.of("fleet."));
     fleet.world.run(20 * SECOND);
-    Site site = fleet.sites.get(1);
+    Site site = fleet.sites.get(at);
     long before = fleet.bytesTo(site);
     Site novice = fleet.join();
     fleet.world.run(20 * SECOND);
