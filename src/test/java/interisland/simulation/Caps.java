@@ -4,6 +4,7 @@ import interisland.node.config.Scenario.NoisyContact;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Counts what is sent one way, with all headers, and throws if any 24 hours exceed the cap. */
 final class Caps {
@@ -15,6 +16,9 @@ final class Caps {
   private final Deque<Sent> lastDay = new ArrayDeque<>();
   private long bytes;
 
+  /** Whether the sender has heard of a plan without the cap. */
+  BooleanSupplier lifted = () -> false;
+
   void count(int datagramBytes, List<NoisyContact> contacts, long now) {
     long cap = contacts.isEmpty() ? 0 : contacts.getFirst().contact().maxBytesPerDay();
     if (cap > 0) {
@@ -23,13 +27,21 @@ final class Caps {
       while (lastDay.getFirst().at <= now - DAY_MS) {
         lastDay.removeFirst();
       }
-      if (bytes - lastDay.getFirst().bytesBefore > cap) {
+      if (bytes - lastDay.getFirst().bytesBefore > cap && !lifted.getAsBoolean()) {
         throw new IllegalStateException("more was sent than " + contacts.getFirst() + " allows");
       }
     }
   }
 
-  /** The sender has lost its record, or its clock has jumped, so its day begins again. */
+  /** A clock of the sender's has stepped, so what it has sent may seem that much older. */
+  void shortenDay(long stepMs) {
+    for (int left = lastDay.size(); left > 0; left--) {
+      Sent sent = lastDay.removeFirst();
+      lastDay.add(new Sent(sent.at - stepMs, sent.bytesBefore));
+    }
+  }
+
+  /** The sender has lost its record, so its day begins again. */
   void beginAgain() {
     lastDay.clear();
   }

@@ -237,14 +237,14 @@ final class Faults {
   }
 
   private void setClock(Orbiter relay, long errorMs) {
+    world.space.shortenCappedDay(relay.name, Math.abs(errorMs - relay.clockErrorMs));
     relay.clockErrorMs = errorMs;
-    world.space.beginCapsAgain(relay.name);
   }
 
   private void setClocks(List<Machine> machines, long errorMs) {
     for (Machine machine : machines) {
+      world.space.shortenCappedDay(machine.site.name(), Math.abs(errorMs - machine.clockErrorMs));
       machine.clockErrorMs = errorMs;
-      world.space.beginCapsAgain(machine.site.name());
     }
   }
 

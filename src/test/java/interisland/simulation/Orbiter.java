@@ -8,6 +8,7 @@ import interisland.base.time.Loop;
 import interisland.dtn.directory.RelayDirectory;
 import interisland.dtn.link.Link;
 import interisland.federation.Federation;
+import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.relay.Relay;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A relay's computer, which can crash, lose its store and start again. */
 public final class Orbiter {
-  private record Running(Life life, Loop loop, Relay relay, Alarms alarms) {}
+  private record Running(
+      Life life, Loop loop, Relay relay, Alarms alarms, RelayDirectory directory) {}
 
   final String name;
   long clockErrorMs;
@@ -62,7 +64,11 @@ public final class Orbiter {
               around);
       running =
           new Running(
-              life, loop, Relay.informed(directory, store, () -> diskNearlyFull, around), alarms);
+              life,
+              loop,
+              Relay.informed(directory, store, () -> diskNearlyFull, around),
+              alarms,
+              directory);
     }
   }
 
@@ -85,6 +91,10 @@ public final class Orbiter {
   /** The process, which must be running. */
   public Relay relay() {
     return requireNonNull(running).relay;
+  }
+
+  List<Contact> plan() {
+    return requireNonNull(running).directory.topology().federation().contacts();
   }
 
   Alarms alarms() {

@@ -2,8 +2,8 @@ package interisland.simulation;
 
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.plan.Contact;
-import interisland.node.config.Scenario.NoisyContact;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Ends a seed whose daily caps bind. Clients go on for some days, and then a new plan lifts the
@@ -35,9 +35,13 @@ final class Rationing {
       throw new Violation(Invariant.PROGRESS, home.name() + " does not serve");
     }
     trial.referee.note("the caps are lifted");
-    for (Space.Direction direction : world.space.directions()) {
-      direction.contacts.replaceAll(
-          each -> new NoisyContact(each.contact().capped(0), each.noise()));
+    for (Site site : world.sites()) {
+      liftWhen(
+          site.name(),
+          () -> site.machines().stream().anyMatch(each -> each.isUp() && isUncapped(plan(each))));
+    }
+    for (Orbiter relay : world.relays()) {
+      liftWhen(relay.name, () -> isUncapped(relay.plan()));
     }
     var lift =
         new DirectoryCommand.SetPlan(
@@ -51,13 +55,24 @@ final class Rationing {
     }
   }
 
+  /** A party is held to its caps until it has the new plan. */
+  private void liftWhen(String party, BooleanSupplier heard) {
+    world.space.capsOf(party).forEach(caps -> caps.lifted = heard);
+  }
+
   private boolean isLifted() {
-    return world.sites().stream()
-        .flatMap(site -> plan(site).stream())
-        .allMatch(contact -> contact.maxBytesPerDay() == 0);
+    return world.sites().stream().allMatch(site -> isUncapped(plan(site)));
+  }
+
+  private static boolean isUncapped(List<Contact> plan) {
+    return plan.stream().allMatch(contact -> contact.maxBytesPerDay() == 0);
   }
 
   private static List<Contact> plan(Site site) {
-    return site.voters().getFirst().gateway().island().directory().federation().contacts();
+    return plan(site.voters().getFirst());
+  }
+
+  private static List<Contact> plan(Machine machine) {
+    return machine.gateway().island().directory().federation().contacts();
   }
 }

@@ -219,10 +219,19 @@ public final class Space {
 
   /** See {@link Caps#beginAgain}. */
   void beginCapsAgain(String party) {
-    for (Direction direction : directions()) {
-      if (direction.from.equals(party)) {
-        direction.caps.beginAgain();
-      }
-    }
+    capsOf(party).forEach(Caps::beginAgain);
+  }
+
+  /** See {@link Caps#shortenDay}. */
+  void shortenCappedDay(String party, long stepMs) {
+    capsOf(party).forEach(caps -> caps.shortenDay(stepMs));
+  }
+
+  /** The counts of what a party sends. */
+  List<Caps> capsOf(String party) {
+    return directions().stream()
+        .filter(direction -> direction.from.equals(party))
+        .map(direction -> direction.caps)
+        .toList();
   }
 }
