@@ -178,6 +178,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [baseline](baseline.md) | the first full-size run |
 | [cost-of-the-rules](cost-of-the-rules.md) | the full worst day on 0.5, beside 0.4.0 |
 | [ten-times](ten-times.md) | what ten times the size exposed |
+| [reading-the-manual](reading-the-manual.md) | what a newcomer misread in the guide, and what was rewritten |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
 
 ## Older words
