@@ -4,6 +4,7 @@ import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -21,6 +22,7 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -171,6 +173,59 @@ class FailedCommandTest {
   }
 
   @Test
+  void noLookupIsRefusedAroundASkip() {
+    start(3);
+    List<Machine> nodes = world.site("earth").machines();
+    nodes.forEach(node -> node.gateway().island().ledger().listen(new Trap()));
+
+    var _ = add(nodes.getFirst(), "poison");
+
+    assertThat(readsAt(nodes, 5000).stream().filter(CompletableFuture::isCompletedExceptionally))
+        .size()
+        .isZero();
+  }
+
+  /** One gateway applies an update and the next, and stalls while the others skip the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatIsOverruledNeverShowsTheSkippedUpdate(boolean passesTheRuling) {
+    start(3);
+    Site site = world.site("earth");
+    Machine odd = site.machines().getLast();
+    List<Machine> failing = site.machines().subList(0, 2);
+    failing.forEach(node -> node.gateway().island().ledger().listen(new Trap(node::stallState)));
+    var _ = add(failing.getFirst(), "poison");
+    world.run(100);
+    var _ = add(odd, "next");
+    world.run(100);
+    odd.stallState();
+    failing.forEach(Machine::resume);
+    if (passesTheRuling) {
+      world.run(30_000);
+      assertThat(world.await(add(failing.getFirst(), "later")).count()).isOne();
+      world.run(1000);
+      odd.stallRaft();
+      world.outside.schedule(10, odd.stateThread()::resume);
+    }
+
+    for (var read : readsAt(List.of(odd), 5000)) {
+      if (read.state() == Future.State.SUCCESS) {
+        assertThat(read.join().zones().get(EARTH).exists(POISON)).isFalse();
+      }
+    }
+    assertThat(failing.getFirst().alarms().active().toString()).contains("entry-skipped");
+  }
+
+  private List<CompletableFuture<View>> readsAt(List<Machine> nodes, int forMs) {
+    List<CompletableFuture<View>> reads = new ArrayList<>();
+    for (int ms = 0; ms < forMs; ms += 5) {
+      nodes.forEach(node -> reads.add(node.gateway().fence().read()));
+      world.run(5);
+    }
+    return reads;
+  }
+
+  @Test
   void aCommandThatMetAFullDiskIsNotHeldAfterwards() {
     start(1);
     Machine node = world.site("earth").machines().getFirst();
@@ -226,9 +281,15 @@ class FailedCommandTest {
 
   private static final class Trap implements Ledger.Listener {
     private int left;
+    private Runnable first = () -> {};
 
     Trap() {
       this(Integer.MAX_VALUE);
+    }
+
+    Trap(Runnable first) {
+      this();
+      this.first = first;
     }
 
     Trap(int times) {
@@ -238,6 +299,7 @@ class FailedCommandTest {
     @Override
     public void committed(Name apex, Head before, Ledger.Owners owners) {
       if (owners.upTo(10).contains(POISON) && left-- > 0) {
+        first.run();
         throw new IllegalStateException("a bug");
       }
     }

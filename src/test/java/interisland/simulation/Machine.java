@@ -160,6 +160,11 @@ public final class Machine {
     life().threads().get(random.nextInt(life().threads().size())).pause();
   }
 
+  void stallRaft() {
+    paused = true;
+    life().threads().getFirst().pause();
+  }
+
   void stallState() {
     paused = true;
     stateThread().pause();

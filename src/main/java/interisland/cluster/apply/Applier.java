@@ -414,7 +414,7 @@ public final class Applier {
                 });
       }
       case SKIP -> {
-        passed(entry, state.skip(entry), start);
+        passed(entry, state.skip(entry, failures.ruledAt(entry.position())), start);
         schedule.want(applied);
       }
       case APPLY -> {

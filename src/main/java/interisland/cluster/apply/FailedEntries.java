@@ -1,5 +1,7 @@
 package interisland.cluster.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
@@ -130,6 +132,11 @@ public final class FailedEntries {
     return ruling;
   }
 
+  /** The position of the verdict that decided what {@link #rule} has given for an entry. */
+  long ruledAt(long position) {
+    return requireNonNull(cases.get(position)).readThrough;
+  }
+
   void applied(long position, ReplicatedState.Outcome outcome) {
     perhapsApplied = Math.max(perhapsApplied, position);
     if (outcome instanceof ReplicatedState.Disputed(long disputed, Ruling ruling)) {
@@ -142,15 +149,18 @@ public final class FailedEntries {
     reached(position);
   }
 
-  /** Looks for the ruling on this node's vote in a state, however the node came by that. */
+  /**
+   * Looks for the ruling on this node's vote in a state, however the node came by that. A node
+   * skips an entry before it gets to the verdict that decided so. Up to there, an overruled peer's
+   * views still hold the entry.
+   */
   void reached(long position) {
     long voted = votes.showable().limit();
-    if (position < voted) {
+    if (position < voted || position < state.lastRuling()) {
       return;
     }
-    Ruling ruling = state.tally(voted).ruling();
-    if (ruling != Ruling.WAIT) {
-      votes.ruled(ruling, position);
+    if (state.tally(voted).ruling() != Ruling.WAIT) {
+      votes.ruled(state.lastRuling());
     } else if (!insisting) {
       insisting = true;
       environment.state().schedule(REPEAT_MS, () -> insist(voted));

@@ -69,6 +69,8 @@ public final class ReplicatedState {
   /** The table of {@link ReplaceNotes}. */
   static final int REPLACEMENTS = 4;
 
+  private static final byte[] LAST_RULING = Keyspace.CONSENSUS.key(5).toBytes();
+
   private final DataFolder data;
   private final SwappableStore store;
   private final ReplicatedMachine machine;
@@ -246,7 +248,7 @@ public final class ReplicatedState {
       case Operation.Replacing order -> ReplaceNotes.put(store, order);
       case Open open -> outcome = open(open, entry.position());
       case Batch batch -> outcome = run(batch, entry.position());
-      case Operation.Verdict verdict -> outcome = count(verdict);
+      case Operation.Verdict verdict -> outcome = count(verdict, entry.position());
       case Operation.Compare slice -> {
         // A node that was refilled answers again from this view on.
         machine.makeView();
@@ -260,13 +262,16 @@ public final class ReplicatedState {
   /**
    * Passes the entry that follows {@link #mark} without its commands. Their session ends, so that
    * none that was proposed after them applies.
+   *
+   * @param ruledAt the position of the verdict that decided so
    */
-  public Outcome skip(LogRecord entry) {
+  public Outcome skip(LogRecord entry, long ruledAt) {
     if (!(Operation.decode(entry.operation()) instanceof Batch batch)) {
       return apply(entry);
     }
     stretchDisputed = true;
     lastSkipped = entry.position();
+    noteRuling(ruledAt);
     endSession(batch.member());
     store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
     pass(entry, mark.voters());
@@ -278,15 +283,31 @@ public final class ReplicatedState {
     machine.applied(entry.position(), voters);
   }
 
-  private Outcome count(Operation.Verdict verdict) {
+  private Outcome count(Operation.Verdict verdict, long position) {
     stretchDisputed = true;
     Tally before = tally(verdict.position());
     if (before.ruling() != Tally.Ruling.WAIT) {
+      if (position == lastRuling()) {
+        machine.makeView(); // those who voted help to show no earlier one
+      }
       return new Nothing();
     }
     Tally after = before.after(verdict);
     store.put(tallyKey(verdict.position()), after.encode());
+    if (after.ruling() == Tally.Ruling.SKIP) {
+      noteRuling(position);
+    }
     return new Disputed(verdict.position(), after.ruling());
+  }
+
+  /** The last position at which a skip was decided, or 0. It may lie ahead of the state. */
+  long lastRuling() {
+    byte[] stored = store.get(LAST_RULING);
+    return stored == null ? 0 : new ByteReader(stored).u64();
+  }
+
+  private void noteRuling(long position) {
+    store.put(LAST_RULING, new ByteWriter().u64(Math.max(position, lastRuling())).toBytes());
   }
 
   /** What the verdicts that have been applied say of an entry. */

@@ -2,7 +2,6 @@ package interisland.cluster.apply;
 
 import interisland.cluster.log.Operation.Verdict;
 import interisland.cluster.log.Showable;
-import interisland.cluster.log.Tally.Ruling;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +49,9 @@ public final class SkipVotes {
     return true;
   }
 
-  /** The state at this position has the ruling, so any node that gets there knows it too. */
-  synchronized void ruled(Ruling ruling, long position) {
-    var _ = confine(Showable.from(ruling == Ruling.SKIP ? position : showable.least()));
+  /** The vote has its ruling. Any node that gets to this position knows of every skip so far. */
+  synchronized void ruled(long position) {
+    var _ = confine(Showable.from(position));
     keeper.keep(showable, null);
   }
 

@@ -117,7 +117,7 @@ public final class ClusterNode implements ReplicatedLog {
             state,
             votes,
             verdict -> toLeader(verdict.encode()),
-            () -> environment.raft().execute(() -> started().overruled()));
+            () -> started().overruled());
     Witnesses witnesses =
         new Witnesses(
             self,

@@ -398,8 +398,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     distrust("lacks entries that this node acknowledged to the leader");
   }
 
+  /** On the state loop, before it makes another view: the peers would help to show that one. */
   void overruled() {
-    guarded(() -> leaveAstray("holds the effects of a log entry that its island gave up"));
+    wrongThrough = Long.MAX_VALUE;
+    readers.withhold(wrongThrough);
+    String why = "holds the effects of a log entry that its island gave up";
+    environment.raft().execute(() -> guarded(() -> leaveAstray(why)));
   }
 
   private void outvoted(String why) {

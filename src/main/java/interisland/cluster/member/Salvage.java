@@ -151,7 +151,10 @@ public final class Salvage {
     Set<Long> failed = givenUp(log, state.mark());
     for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
       try {
-        var _ = failed.contains(entry.position()) ? state.skip(entry) : state.apply(entry);
+        var _ =
+            failed.contains(entry.position())
+                ? state.skip(entry, entry.position())
+                : state.apply(entry);
       } catch (RuntimeException | StackOverflowError e) {
         if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
           throw e;
