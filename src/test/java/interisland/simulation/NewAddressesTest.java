@@ -2,8 +2,10 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Member;
 import interisland.dns.Name;
@@ -200,6 +202,35 @@ class NewAddressesTest {
 
     assertThat(world.runUntil(() -> moved.serves() || !former.serves(), 10_000)).isFalse();
     assertThat(machines.getFirst().alarms().active().toString()).contains("refilled in its place");
+  }
+
+  /** The copy is given up before its refill ends, and the operator does what the alarm says. */
+  @Test
+  @KnownBug("abandoned-refill-holds-the-seat")
+  void aGatewayCanBeReplacedAtItsFirstAddressAfterAMoveThatFailed() {
+    start(3);
+    Machine moved = machines.getLast();
+    moved.kill();
+    world.run(3000);
+    DataFolder.ofStopped(moved.disk).distrust();
+    moved.address = "elsewhere:1";
+    editConfigs();
+    machines.subList(0, 2).forEach(Machine::stallState);
+    moved.start();
+    world.run(1200);
+    moved.kill();
+    machines.subList(0, 2).forEach(Machine::resume);
+
+    moved.disk = new MemoryDisk();
+    moved.address = moved.member.address();
+    editConfigs();
+    moved.start();
+    world.run(3000);
+    var _ = machines.getFirst().gateway().cluster().replace(moved.member.name(), moved.member);
+
+    assertThat(world.runUntil(moved::serves, 120_000))
+        .as("abandoned-refill-holds-the-seat")
+        .isTrue();
   }
 
   private void editConfigs() {

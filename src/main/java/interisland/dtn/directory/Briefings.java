@@ -111,11 +111,6 @@ final class Briefings {
     return account != null && account.isOwed();
   }
 
-  /** Whether some site may not know this party. */
-  boolean mayBeUnknown(String party) {
-    return !accounts.isEmpty() && index().isTopic(party);
-  }
-
   /** The rows of the log that a party is sent. */
   List<Audience> audiencesOf(String party) {
     List<Audience> audiences = new ArrayList<>(List.of(Audience.ALL, Audience.only(party)));

@@ -12,6 +12,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
+import interisland.dtn.link.Topology;
 import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -112,9 +113,14 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return Amendments.inForce(federationState().briefings.excerptOf(site));
   }
 
-  /** Whether some site of this island's fleet may not know the party. */
+  /** Whether the party is a site, and so may be missing from another's excerpt. */
   public boolean mayBeUnknown(String party) {
-    return federationState().briefings.mayBeUnknown(party);
+    Topology topology = federationState().topology();
+    return topology.has(party)
+        && !topology.party(party).authority()
+        && routes().plan().neighbours(party).stream()
+            .map(topology::party)
+            .allMatch(Party::authority);
   }
 
   /**

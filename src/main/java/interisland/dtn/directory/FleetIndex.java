@@ -173,11 +173,15 @@ final class FleetIndex {
         .collect(Collectors.toSet());
   }
 
-  /** A site that holds the suffix above must know of this one, so that its list can mark it. */
+  /**
+   * A site that holds the suffix above must know of this one, so that its list can mark it. No
+   * catch-all can be an area, since a gateway denies the private names under one by itself.
+   */
   private boolean wouldMiss(Name suffix, String site) {
     String above = holderAbove(suffix);
     return (above == null || above.equals(site) || !sites.contains(above))
-        && !(needsArea(suffix) && (suffix.isRoot() || suffix.parent().isRoot()));
+        && !(needsArea(suffix)
+            && (suffix.isRoot() || LocalZones.CATCH_ALLS.contains(suffix.parent())));
   }
 
   /** Under a catch-all, private names are denied even before its holder's list has come. */

@@ -10,6 +10,7 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,6 +102,7 @@ final class Claims {
           .setClaims(claims.values().stream().sorted(Comparator.comparing(Claim::suffix)).toList());
     }
     Zones after = context.editor().snapshot();
+    seekSitesBelowLocalZones(claims.values());
     if (reassignmentDue
         || changed.stream()
             .anyMatch(
@@ -128,6 +130,30 @@ final class Claims {
       if (isOurs(was) || isOurs(after.claim(name))) {
         listener.hidingChanged(name); // a zone of ours above it may now say more or less
       }
+    }
+  }
+
+  /**
+   * A local zone ends at each suffix below it. An excerpt shows those only as marks in their
+   * holder's list, which go when that suffix moves, so the sites are asked for too. Nobody is told
+   * the local zone's name.
+   */
+  private void seekSitesBelowLocalZones(Collection<Claim> claims) {
+    FeedTopology topology = registry.topology();
+    if (topology.federation.excerpt() == null) {
+      return;
+    }
+    for (Name apex : context.suffixes().local().all().toList()) {
+      String holder = topology.owner(apex);
+      if (holder != null && !registry.feeds.containsKey(holder)) {
+        registry.follow(holder);
+      }
+      claims.stream()
+          .filter(claim -> claim.state() == Claim.State.AWAITED)
+          .map(Claim::suffix)
+          .filter(suffix -> suffix.isWithin(apex) && !suffix.equals(apex))
+          .sorted()
+          .forEach(context.directory()::inquire);
     }
   }
 
@@ -196,8 +222,8 @@ final class Claims {
     }
     for (Name area : excerpt.areas()) {
       Claim above = Deeds.nearest(area, held::get);
-      if (above == null || (above.state() == Claim.State.UNLISTED && !held.containsKey(area))) {
-        areas.put(area, new Claim(area, hub, Claim.State.AREA));
+      if (above == null || (!above.listed() && !held.containsKey(area))) {
+        areas.put(area, new Claim(area, above == null ? hub : above.island(), Claim.State.AREA));
       }
     }
     return areas;

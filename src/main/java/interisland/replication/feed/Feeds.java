@@ -233,6 +233,12 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed == null || !feed.listed() || (feed.epoch() == epoch && !feed.isChangingEpoch());
   }
 
+  /** Whether only a zone list that is still to come can show where an origin's zones end. */
+  public boolean awaitsBorders(String origin) {
+    Feed feed = registry().feeds.get(origin);
+    return registry().topology().federation.excerpt() != null && feed != null && !feed.listed();
+  }
+
   /** The time from which an origin's word ages, if it states this one and arrives now. */
   public long believed(String origin, long stated, long now) {
     return registry().topology().believed(origin, stated, now);

@@ -96,7 +96,7 @@ final class ReplyReader {
     recovery.follow(origin, reply, message);
     noteSize(origin, reply.sections(), message);
     boolean light = items(reply) < HEAVY_ITEMS && longRuns(origin, reply).isEmpty();
-    if (light && origin.parked.isEmpty() && mayTake(origin, reply.epoch())) {
+    if (light && origin.parked.isEmpty() && mayTake(origin, message)) {
       take(origin, reply);
     } else {
       origin.parked.add(message);
@@ -182,13 +182,15 @@ final class ReplyReader {
   }
 
   private boolean canUnpark(Origin origin) {
-    return !origin.parked.isEmpty() && mayTake(origin, Reply.epochOf(origin.parked.first()));
+    return !origin.parked.isEmpty() && mayTake(origin, origin.parked.first());
   }
 
-  private boolean mayTake(Origin origin, long epoch) {
+  private boolean mayTake(Origin origin, byte[] message) {
     return origin.ended.isEmpty()
         && late.sealedZone(origin) == null
-        && lists.accepts(origin.island, epoch);
+        && lists.accepts(origin.island, Reply.epochOf(message))
+        && !(lists.awaitsBorders(origin.island)
+            && Reply.read(message).sections().stream().anyMatch(ReplySection::isBorder));
   }
 
   private void take(Origin origin, Reply reply) {

@@ -74,6 +74,7 @@ public final class ReplyWriter {
   private final Map<Name, List<Item>> late = new TreeMap<>();
   private final List<Name> homeless = new ArrayList<>();
   private final List<ReplySection> moving = new ArrayList<>();
+  private final List<ReplySection> borders = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
   private int work;
   private int bytes;
@@ -136,6 +137,7 @@ public final class ReplyWriter {
 
   private void send(int maxBytes, boolean heartbeat) {
     List<ReplySection> sections = sections(maxBytes);
+    sections.addAll(0, borders);
     sections.addAll(moving);
     boolean current = isCurrent();
     RequestCounts written = subscriber.written;
@@ -252,6 +254,10 @@ public final class ReplyWriter {
     if (homes.stream().anyMatch(zone -> subscriber.isSweeping(zone.apex()))) {
       subscriber.heldUp.add(NameRequest.of(kind, name, turn == null ? Turn.LAST : turn));
       return;
+    }
+    if (!homes.isEmpty() && subscriptions.lists.isElsewhere(name)) {
+      borders.add(ReplySection.border(name));
+      bytes += name.length();
     }
     Zone sooner = asked ? shownSooner(homes) : null;
     boolean late = asked && turn != null && mayBeLate(homes, name, turn);

@@ -113,6 +113,18 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   /** The origin no longer has the zone. */
   public record Gone() implements End {}
 
+  /**
+   * Says that a name is another island's suffix. It goes ahead of the verdict of the zone above,
+   * which an asker that did not know so would take for a denial.
+   */
+  public static ReplySection border(Name suffix) {
+    return new ReplySection(suffix, false, List.of(), new Gone());
+  }
+
+  public boolean isBorder() {
+    return equals(border(apex));
+  }
+
   public static ReplySection read(ByteReader in) {
     Name apex = Name.fromWire(in.sized());
     int flags = in.count(Short.MAX_VALUE);

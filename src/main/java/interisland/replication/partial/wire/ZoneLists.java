@@ -19,6 +19,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Whether only a zone list that is still to come can show where the origin's zones end. */
+  default boolean awaitsBorders(String origin) {
+    return false;
+  }
+
   /** False while this epoch of the origin awaits an operator's adoption. */
   boolean accepts(String origin, long epoch);
 
@@ -166,6 +171,11 @@ public interface ZoneLists {
       @Override
       public boolean inquire(Name name) {
         return feeds.inquire(name);
+      }
+
+      @Override
+      public boolean awaitsBorders(String origin) {
+        return feeds.awaitsBorders(origin);
       }
 
       @Override

@@ -1,0 +1,379 @@
+package interisland.simulation;
+
+import static interisland.simulation.World.MINUTE;
+import static interisland.simulation.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.federation.plan.Contact;
+import interisland.federation.trust.CheapCurves;
+import interisland.node.config.Scenario;
+import interisland.node.gateway.Genesis;
+import interisland.node.gateway.Genesis.OwnZone;
+import interisland.node.gateway.Island;
+import interisland.origin.update.Transaction;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.feed.FeedCommand;
+import interisland.ticket.Question;
+import interisland.ticket.Tickets;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.file.RecordText;
+import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer.Status;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/**
+ * The site {@code asker} holds an excerpt that lacks {@code owner}, and must neither deny nor
+ * refuse that site's names. It starts with no zone list, and one of its gateways keeps reloading.
+ */
+class UnknownSitesTest {
+  private static final String REVERSE = "7.10.in-addr.arpa.";
+
+  private final Blueprint blueprint = new Blueprint().seeded(false);
+  private World world;
+  private List<Agreement> agreements = List.of();
+
+  @AfterEach
+  void membersAgree() {
+    world.run(5 * SECOND);
+    agreements.forEach(Agreement::compareStores);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hq., 7.10.in-addr.arpa.",
+    "hq., 10.in-addr.arpa.",
+    "hq., home.arpa.",
+    "., 7.10.in-addr.arpa.",
+    "., 10.in-addr.arpa.",
+    "., 168.192.in-addr.arpa.",
+    "., owner.internal.",
+    "in-addr.arpa., 10.in-addr.arpa.",
+    "10.in-addr.arpa., 7.10.in-addr.arpa."
+  })
+  void aPrivateNameResolves(String ofHeadquarters, String ofOwner) {
+    start(ofHeadquarters, ofOwner);
+
+    resolves("www." + ofOwner);
+  }
+
+  @Test
+  void aPrivateNameIsNotDeniedWhileHeadquartersGainsTheRoot() {
+    start("hq.", REVERSE);
+    resolves("www.hq.");
+
+    give(entry("hq", "hq.", "."));
+
+    neverDenies("www." + REVERSE);
+  }
+
+  @Test
+  void aPrivateNameIsNotDeniedWhileTheRootMoves() {
+    start(".", REVERSE);
+    world.run(10 * SECOND);
+
+    give(entry("hq"), entry("depot", "depot.", "."));
+
+    neverDenies("www." + REVERSE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"owner.hq.", "www.owner.hq.", "owner.depot.", "www.owner.depot."})
+  void aReplyThatOvertakesTheListOfTheZoneAboveDeniesNothing(String name) {
+    start("hq.", name.replace("www.", ""));
+    world.run(10 * SECOND);
+
+    resolves(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"owner.hq.", "www.owner.hq."})
+  void aNameResolvesBeforeHeadquartersHasHeardAnyWish(String name) {
+    start("hq.", "owner.hq.");
+
+    resolves(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"owner.depot.", "www.owner.depot."})
+  void anAliasDoesNotBringADenialOfItsTarget(String target) {
+    start("hq.", "owner.depot.");
+    Rr alias = RecordText.parse("alias.depot. 60 IN CNAME " + target);
+    var update = new Transaction(Name.of("depot."), List.of(), List.of(alias));
+    world.await(machine("depot").gateway().updater().apply(List.of(update)));
+
+    resolves("alias.depot.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fleet.", "hq.", "depot."})
+  void aLocalZoneDoesNotCoverASuffixBelowIt(String apex) {
+    start("hq.", "owner." + apex);
+
+    add("asker", apex, true);
+    world.run(MINUTE);
+
+    resolves("www.owner." + apex);
+  }
+
+  @Test
+  void aLocalZoneCoversNoMoreWhileItsNameMoves() {
+    start("hq.", "owner.hq.");
+    resolves("www.hq.");
+    add("asker", "hq.", true);
+    world.run(10 * SECOND);
+
+    give(entry("hq"), entry("depot", "depot.", "hq."));
+
+    neverDenies("www.owner.hq.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"depot, true", "depot, false", "s0, true", "s0, false"})
+  void aNameIsNotDeniedWhileTheZoneAboveMoves(String taker, boolean whole) {
+    start("hq.", "owner.hq.");
+    if (whole) {
+      order("asker", new FeedCommand.Subscribe(List.of(ZonePattern.of("hq."))));
+    }
+    resolves("www.hq.");
+    world.run(10 * SECOND);
+
+    give(entry("hq"), entry(taker, "hq."));
+    watch("www.owner.hq.");
+    add(taker, "hq.", false);
+
+    neverDenies("www.owner.hq.");
+    resolves("www.hq.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hq.", "fleet."})
+  void aSuffixThatMovesToHeadquartersIsFollowed(String ofHeadquarters) {
+    start(ofHeadquarters, "owner.fleet.");
+    world.run(10 * SECOND);
+
+    give(entry("owner"), entry("hq", ofHeadquarters, "owner.fleet."));
+    watch("www.owner.fleet.");
+    add("hq", "owner.fleet.", false);
+
+    neverDenies("www.owner.fleet.");
+  }
+
+  @Test
+  void aZoneThatMovesFromHeadquartersIsFollowed() {
+    start("hq.", "owner.fleet.");
+    add("hq", "part.hq.", false);
+    resolves("www.part.hq.");
+
+    give(entry("owner", "owner.fleet.", "part.hq."));
+    watch("www.part.hq.");
+    add("owner", "part.hq.", false);
+
+    neverDenies("www.part.hq.");
+    assertThat(island("asker").directory().federation().isIsland("owner")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hq.", "fleet."})
+  void aSuffixThatIsGivenOutAgainResolves(String ofHeadquarters) {
+    start(ofHeadquarters, "owner.fleet.");
+    resolves("www.owner.fleet.");
+    machine("owner").kill();
+    order("hq", new DirectoryCommand.Remove("owner", false));
+    world.run(10 * SECOND);
+
+    join("heir", "owner.fleet.");
+    order("heir", new FeedCommand.Open(List.of(Name.of("owner.fleet."))));
+    world.run(10 * SECOND);
+
+    resolves("owner.fleet.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hq.", "fleet."})
+  void aRestoredSiteFindsASiteThatJoinedAfterItsBackup(String ofHeadquarters) {
+    start(ofHeadquarters, "owner.fleet.");
+    resolves("www.owner.fleet.");
+    Path backup = backUp("asker");
+    join("late", "late.fleet.");
+    agreements = List.of();
+
+    Site asker = world.site("asker");
+    var _ = asker.restore(backup, asker.machines(), 1000);
+
+    resolves("www.late.fleet.");
+  }
+
+  @Test
+  @KnownBug("forgotten-site-called-vacant")
+  void aRestoredHeadquartersDoesNotCallAForgottenSitesSuffixVacant() {
+    start("hq.", "owner.fleet.");
+    world.run(10 * SECOND);
+    Path backup = backUp("hq");
+    join("late", "late.fleet.");
+    agreements = List.of();
+    List<String> others =
+        world.sites().stream().map(Site::name).filter(it -> !it.matches("hq|asker")).toList();
+    others.forEach(it -> world.space.cutOff(it, true));
+    world.outside.schedule(20 * SECOND, () -> others.forEach(it -> world.space.cutOff(it, false)));
+
+    Site hq = world.site("hq");
+    var _ = hq.restoreClosed(backup, hq.machines(), 1000, Map.of());
+
+    Status first = outcome("www.late.fleet.");
+    world.run(5 * MINUTE);
+    resolves("www.late.fleet.");
+    assertThat(first).as("forgotten-site-called-vacant").isEqualTo(Status.OK);
+  }
+
+  /** {@code depot} has a second link, and so is known to every site. */
+  private void start(String ofHeadquarters, String ofOwner) {
+    blueprint.island(sketch("hq", 3, ofHeadquarters));
+    for (int i = 0; i < 9; i++) {
+      link(blueprint.island(sketch("s" + i, 1, "s" + i + ".fleet.")), "hq", "s" + i);
+    }
+    link(blueprint.island(sketch("asker", 3, "asker.fleet.")), "hq", "asker");
+    link(blueprint.island(sketch("owner", 1, ofOwner)), "hq", "owner");
+    link(blueprint.island(sketch("depot", 1, "depot.")), "hq", "depot");
+    link(blueprint.island(sketch("shed", 1, "shed.")), "depot", "shed");
+    world = new World(blueprint, 1).start();
+    assertThat(island("asker").directory().federation().excerpt()).isNotNull();
+    List<Site> compared = List.of(world.site("hq"), world.site("asker"));
+    agreements =
+        compared.stream().map(it -> new Agreement(it, new Referee(world, _ -> {}))).toList();
+    compared.forEach(Reloading::begin);
+  }
+
+  private static Blueprint.Island sketch(String name, int nodes, String suffix) {
+    var zones = List.of(new OwnZone(zone(suffix), World.DAY));
+    return new Blueprint.Island(name, nodes, List.of(Name.of(suffix)), zones, List.of(), false);
+  }
+
+  private static void link(Blueprint in, String one, String other) {
+    in.link(one, other, Blueprint.Hours.ALWAYS, 64_000, Fleet.LIGHT_MS, Scenario.Noise.NONE);
+  }
+
+  private static Zone zone(String apex) {
+    String records = "@ SOA ns.test. root.test. 1 60 60 60 60\n@ NS ns.test.\n@ TXT x\nwww TXT x\n";
+    return ZoneFiles.parse("$ORIGIN " + apex + "\n$TTL 60\n" + records, "zone");
+  }
+
+  private void join(String name, String suffix) {
+    Blueprint part = new Blueprint();
+    link(part, "hq", name);
+    var key = CheapCurves.key("new " + name);
+    List<String> keys = List.of(key.publicKey().text());
+    Party party = new Party(name, 99, Party.Kind.ISLAND, List.of(Name.of(suffix)), keys);
+    List<Contact> link = part.contacts.stream().map(Scenario.NoisyContact::contact).toList();
+    world.space.open(part.contacts);
+    Site site = world.add(sketch(name, 1, suffix));
+    order("hq", new DirectoryCommand.AddSite(party, link, "192.0.2.1:4556"));
+    order("hq", new FeedCommand.Convey());
+    site.found(
+        new Genesis(
+            name,
+            world.now(),
+            site.members(),
+            island("hq").directory().excerptOf(name),
+            List.of(key),
+            site.blueprint.zones(),
+            List.of(),
+            site.secret,
+            Tickets.DEFAULT_LIMIT_PER_ADDRESS),
+        List.of());
+    site.machines().getFirst().start();
+    world.run(10 * SECOND);
+  }
+
+  private void add(String island, String apex, boolean local) {
+    Name name = Name.of(apex);
+    byte[] copy = CopyCodec.encode(zone(apex)).next();
+    order(island, new OwnZoneCommand.Part(name, 1, 0, copy, true, false, local));
+    order(island, new OwnZoneCommand.Install(name, 1, 1, World.DAY, false, null, local));
+  }
+
+  private Party entry(String name, String... suffixes) {
+    Party old = requireNonNull(island("hq").directory().federation().party(name));
+    List<Name> names = Stream.of(suffixes).map(Name::of).toList();
+    return new Party(name, old.number(), old.kind(), names, old.keys(), old.authority());
+  }
+
+  private void give(Party... entries) {
+    Federation file = new Federation(List.of(entries), List.of());
+    order("hq", new DirectoryCommand.Introduce(file, false, false));
+  }
+
+  private Path backUp(String island) {
+    try (var pinned = world.await(machine(island).gateway().cluster().pinCheckpoint())) {
+      return Operator.copy(pinned.folder());
+    }
+  }
+
+  private void neverDenies(String name) {
+    watch(name);
+    resolves(name);
+  }
+
+  /** Looks the name up for a while, and takes no ticket. */
+  private void watch(String name) {
+    for (int i = 0; i < 2000; i++) {
+      assertThat(status(name)).as("after %d ms", i * 10).isIn(Status.MISS, Status.OK);
+      world.run(10);
+    }
+  }
+
+  private void resolves(String name) {
+    assertThat(outcome(name)).isEqualTo(Status.OK);
+    world.run(SECOND);
+  }
+
+  /** Takes a ticket, and gives the name's status as soon as either that or the miss ends. */
+  private Status outcome(String name) {
+    if (status(name) == Status.MISS) {
+      var desk = machine("asker").gateway().desk();
+      world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), Name.of(name), Type.TXT, false));
+      world.runUntil(() -> island("asker").tickets().open() > 0, 5 * SECOND);
+      world.runUntil(
+          () -> status(name) != Status.MISS || island("asker").tickets().open() == 0, 5 * MINUTE);
+    }
+    return status(name);
+  }
+
+  private Status status(String name) {
+    Question question = new Question(Name.of(name), Type.TXT, false);
+    return Hosts.lookUp(machine("asker"), island("asker").state().view().zones(), question)
+        .status();
+  }
+
+  private void order(String island, Command<?> command) {
+    world.await(island(island).state().propose(command));
+  }
+
+  private Island island(String name) {
+    return machine(name).gateway().island();
+  }
+
+  private Machine machine(String island) {
+    Site site = world.site(island);
+    world.runUntil(() -> site.leader().filter(Machine::serves).isPresent(), 30 * SECOND);
+    return site.leader().orElseThrow();
+  }
+}
