@@ -157,6 +157,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
+| [checking-excerpts-and-votes](checking-excerpts-and-votes.md) | a second look at excerpts of the directory, votes to skip, refills and the stopwatch |
 | [checking-fleets-and-sites](checking-fleets-and-sites.md) | a second look at local zones, shared changes, plan differences and the operator's new commands |
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
@@ -492,6 +493,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `many-zones-after-a-rollback` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
 | `fast_giver_lowers_ceiling` | fixed | [notes](bugs/fast_giver_lowers_ceiling.md) |
+| `skipped-update-shown` | fixed | [notes](checking-excerpts-and-votes.md) |
+| `unknown-site-denied` | fixed | [notes](checking-excerpts-and-votes.md) |
+| `forgotten-site-called-vacant` | open | [notes](checking-excerpts-and-votes.md) |
+| `abandoned-refill-holds-the-seat` | open | [notes](checking-excerpts-and-votes.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
