@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
  * leaves the zone and the encoded segments for later runs.
  */
 final class ApplyBenchmark {
-  private static final int SEGMENT_BYTES = 320_000;
+  private static final int SEGMENT_BYTES = 640_000;
   private static final Name APEX = Name.of("earth.");
 
   /** In place of a segment's count of transactions. */
