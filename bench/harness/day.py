@@ -53,7 +53,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             miss_sources=workload.hosts,
             tickets=ticket_log,
         ) as load:
-            _send_backlog(lab)
+            _send_backlog(lab, options.loss > 0)
             seen = _receive_backlog(lab, load, workload, options.kill)
         (home / "timeline.tsv").write_text(seen.tally.timeline())
         note(f"the load saw {seen.figures}")
@@ -98,13 +98,14 @@ def judged(figures: Figures, faults: dict[str, object]) -> Figures:
     return figures | {"faults": found, "passed": not found}
 
 
-def _send_backlog(lab: Lab) -> None:
+def _send_backlog(lab: Lab, lossy: bool) -> None:
     """Opens the contact, and waits at speed 1 until Earth has sent all that it is going to."""
     lab.skip_to(BLACKOUT_S - 3)
     note("the contact opens")
     time.sleep(max(0, BLACKOUT_S + 1 - lab.now()))
     Traffic(lab, IDLE_BEFORE_SKIP_S).await_idle()
-    if lab.link_bytes()["earth>orbiter"] > UNBROKEN_BYTES:
+    # A skip ends the spare repair that follows a backlog, and a lossy link needs that.
+    if lossy or lab.link_bytes()["earth>orbiter"] > UNBROKEN_BYTES:
         Traffic(lab, REPAIR_PAUSE_S).await_idle()
     note(f"Earth has sent {lab.link_bytes()['earth>orbiter']:,} bytes")
 
