@@ -22,10 +22,10 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
 | [stub-resolvers](stub-resolvers.md) | systemd-resolved, referrals and overrides |
 | [waiting-for-replies](waiting-for-replies.md) | holding a miss on a short link |
-| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, and transfers without a key |
+| [stock-clients](stock-clients.md) | DNS over TLS, late HTTP/2 frames, transfers without a key, and containers |
 | [diagnosis](diagnosis.md) | explaining a lookup, the orders' history, and a health that tells the truth |
 | [refresh-by-use](refresh-by-use.md) | what outside names cost, pacing, moved aliases and a second address |
-| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, proofs for fetched names, and expiring signatures |
+| [dnssec-proofs](dnssec-proofs.md) | an ordered index for signed zones, the rate of denials, proofs for fetched names, and expiring signatures |
 
 ## Zones and updates
 
@@ -73,6 +73,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
+| [life-of-a-miss](life-of-a-miss.md) | what a miss costs on each thread, why ten million tickets swelled the heap, and finding the tickets below an apex |
 | [tickets-in-pages](tickets-in-pages.md) | tickets and requests as appends, against flat rows that are indexed later |
 | [overload-of-misses](overload-of-misses.md) | bounding the misses that wait by their wait |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
@@ -491,6 +492,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `secondaries-share-an-address` | fixed | [notes](bugs/secondary-after-a-chosen-serial.md) |
 | `many-zones-after-a-rollback` | fixed by [timelines](timelines.md) | [notes](bugs/zone-number-given-out-twice.md) |
 | `hidden-moved-to-a-new-island` | fixed by [deeds](deeds.md) | [notes](bugs/hidden-moved-unheard.md) |
+| `fast_giver_lowers_ceiling` | fixed | [notes](bugs/fast_giver_lowers_ceiling.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
@@ -670,6 +672,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move_over_one_way_link_waits_for_good` | fixed by [deeds](deeds.md) | [notes](bugs/move_over_one_way_link_waits_for_good.md) |
 | `first_move_waits_two_round_trips` | fixed by [deeds](deeds.md) | [notes](bugs/first_move_waits_two_round_trips.md) |
 | `stale_answer_frees_hidden_zone` | fixed | [notes](bugs/stale_answer_frees_hidden_zone.md) |
+| `alias-that-returns-is-not-followed` | fixed | [notes](bugs/alias-that-returns-is-not-followed.md) |
+| `cached-neighbour-hides-a-waiter` | fixed | [notes](bugs/cached-neighbour-hides-a-waiter.md) |
 | `move_with_the_root_refuses_unheard_zone` | fixed | [notes](bugs/move_with_the_root_refuses_unheard_zone.md) |
 | `zone_added_before_its_origin_hears_of_the_move_is_refused` | fixed by [deeds](deeds.md) | [notes](bugs/zone_added_before_its_origin_hears_of_the_move_is_refused.md) |
 | `model_rejects_leap_past_a_lost_epoch` | the check was wrong | [notes](bugs/model_rejects_leap_past_a_lost_epoch.md) |
