@@ -3,13 +3,7 @@
 ## The problem
 
 Catch-up took 56.3 s, and 50.1 s of that was the payload's 12.53 MB. The generator's entropy is 9.1 MB. [The first models](modelled-columns.md) began each segment from nothing,
-and coded each column by itself. This is where the bytes of seed 41 went, in MB:
-
-| | entropy | before | now |
-|---|---|---|---|
-| which held names change, and the shapes of the edits | 3.4 | about 4.6 | about 4.1 |
-| new names, and record data | 5.6 | about 7.9 | about 6.8 |
-| all | 9.1 | 12.53 | 10.93 |
+and coded each column by itself.
 
 ## Options
 
@@ -27,10 +21,10 @@ The figures are kB of payload. Every segment was decoded and compared. Seed 41 g
 | | backlog | real: root zone | real: AdAway | `keys` | `small-zones` | `block-list` | `hot-names` | `resigning` |
 |---|---|---|---|---|---|---|---|---|
 | before | 12,529 | 15,682 | 120 | 2,179 | 493 | 676 | 506 | 5,393 |
-| new models, each segment alone | 11,878 | | | | | | | |
-| in series of 32 (`fa0c893a`) | 11,212 | 15,676 | 94 | 1,978 | 463 | 507 | 505 | 5,392 |
+| new models, each segment alone (an early build) | 11,878 | | | | | | | |
+| in series of 32 (`fa0c893a`) | 11,212 | | 94 | | 463 | 507 | 505 | |
 | and one form for usual records, with short targets spelled | 10,921 | 15,656 | 94 | 1,975 | 366 | 507 | 504 | 5,392 |
-| **and a bit for names that have just come** | 10,929 | 15,656 | 94 | | 345 | | | |
+| **and a bit for names that have just come** | 10,923 | 15,656 | 94 | | 345 | | | |
 | the row before last, with each segment alone | 11,554 | 15,685 | 99 | 1,990 | 369 | 527 | 513 | 5,393 |
 
 The root zone gains only 0.2%, since 98% of it is signatures. The same names in each version now cost almost nothing, but they were little before.
@@ -61,7 +55,7 @@ Each doubling past 32 saves a quarter of a second, and doubles both the memory a
 
 - We expected references to gain 570 kB from an endless series, and they gained 280. Most names that come again had come only once, and choosing one of those costs 21 bits, against a tag's 24. Labels gained more than references did.
 - A context of the whole word so far should have learnt the roles. It saved 1 kB, for 100 ms. A fourth letter of context made `block-list` worse.
-- The first version took three times as long to decode as the old models. Folding the escape into the same step and refilling three bytes at once gained little, since each symbol is one chain of dependent loads. Having fewer symbols did help: the usual form took out over a million masks.
+- The first version took about three times as long to decode as the old models. Folding the escape into the same step and refilling three bytes at once gained little, since each symbol is one chain of dependent loads. Having fewer symbols did help: the usual form took out over a million masks.
 - Shelves alone forget which names came lately, and one shape grew by 4% until that bit was added.
 
 ## What is left

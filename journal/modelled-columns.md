@@ -1,5 +1,7 @@
 # Modelled columns
 
+[Later models](coding-across-segments.md) have replaced these.
+
 ## The problem
 
 With [repair out of the way](repair-behind.md), catch-up is the payload's size. We compared each column under zstd with its entropy over the whole backlog, in kB:

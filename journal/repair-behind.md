@@ -44,6 +44,8 @@ Not built: choosing by the loss that earlier contacts showed. It would suit a li
 
 ## The framing was not cut
 
+[Later work](catch-up-bytes.md#framing) took out the CRC and most acknowledgements.
+
 A full datagram has 141 bytes beside its 1,302 of payload, or 158 with the largest numbers: 28 of IP and UDP, 53 of the bundle, 9 of the frame, 12 of its tag, 4 of the packet, 20 of the seal and 15 of the stream. By arithmetic:
 
 | cut | gain | why not |
