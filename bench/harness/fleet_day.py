@@ -3,6 +3,7 @@
 import math
 import time
 from argparse import Namespace
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -24,6 +25,10 @@ class Day:
         self.lab = lab
         self.figures: dict[str, Any] = {}
         self.novices: list[Host] = []
+        # Sites that share cores all work at the same moments, so the emptiest host's are shown apart.
+        crowds = Counter(site.address[0] for site in lab.sites)
+        emptiest, _ = crowds.most_common()[-1]
+        self.uncrowded = {site.island for site in lab.sites if site.address[0] == emptiest}
 
     @contextmanager
     def event(self, name: str) -> Iterator[None]:
@@ -54,6 +59,8 @@ class Day:
             if some := [each for site, each in values.items() if self.lab.rates[site] == rate]:
                 now = round(median_high(some), 2), round(max(some), 2)
                 worst[rate] = list(map(max, now, worst.get(rate, now)))
+        if len(self.uncrowded) < len(self.lab.sites) and not name.startswith("uncrowded"):
+            self.note(f"uncrowded_{name}", {at: values[at] for at in self.uncrowded & set(values)})
 
     def current(self, sites: list[Host]) -> dict[str, float]:
         return fleet_polls.await_current([(site, self.lab.shared, None) for site in sites])

@@ -50,6 +50,14 @@ final class PacketBuffer implements Link.Keeper {
 
   private static final long LULL_MS = 250;
 
+  /**
+   * Each neighbour past these adds to the gathering of what no host waits for. A fleet's
+   * acknowledgements and heartbeats would otherwise take a log entry each.
+   */
+  private static final int FEW_NEIGHBOURS = 16;
+
+  private static final long MAX_CROWD_GATHER_MS = 500;
+
   private record Id(String neighbour, int session, long sequence) {
     static Id of(Arrival arrival) {
       return new Id(arrival.neighbour(), arrival.session(), arrival.sequence());
@@ -63,6 +71,10 @@ final class PacketBuffer implements Link.Keeper {
     final Map<Id, Waiting> waiting = new LinkedHashMap<>();
     final long maxGatherMs;
     boolean proposing;
+
+    /** Whether a host may wait for a packet that has come since the last command. */
+    boolean awaited;
+
     long dueAt = Long.MAX_VALUE;
     long lullAt = Long.MIN_VALUE;
     long gatherMs;
@@ -98,13 +110,15 @@ final class PacketBuffer implements Link.Keeper {
 
   @Override
   public boolean arrived(Arrival arrival) {
-    Line line = Packet.read(arrival.packet()).priority() < Packet.BULK_PRIORITY ? urgent : bulk;
+    int priority = Packet.read(arrival.packet()).priority();
+    Line line = priority < Packet.BULK_PRIORITY ? urgent : bulk;
     if (line.waiting.size() >= MAX_WAITING) {
       return false;
     }
     line.waiting.put(Id.of(arrival), new Waiting(arrival, millis()));
     line.gatherMs = millis() >= line.lullAt ? FIRST_GATHER_MS : line.gatherMs;
-    proposeIn(line.waiting.size() == BATCH_FRAGMENTS && leads() ? 0 : line.gatherMs, line);
+    line.awaited |= priority >= Packet.NOTICE_PRIORITY && priority < Packet.BULK_PRIORITY;
+    proposeIn(line.waiting.size() == BATCH_FRAGMENTS && leads() ? 0 : gatherMs(line), line);
     line.lullAt = millis() + LULL_MS;
     return true;
   }
@@ -150,6 +164,16 @@ final class PacketBuffer implements Link.Keeper {
     }
   }
 
+  private long gatherMs(Line line) {
+    Topology known = topology.get();
+    int crowd = known.routes().plan().neighbourCount(known.self()) - FEW_NEIGHBOURS;
+    long crowdMs =
+        (long) (Math.min(MAX_CROWD_GATHER_MS, GATHER_MS * crowd) / replica.clock().speed());
+    return line.awaited
+        ? line.gatherMs
+        : Math.max(line.gatherMs, Math.min(MAX_CROWD_GATHER_MS, crowdMs));
+  }
+
   private void proposeIn(long delayMs, Line line) {
     long at = millis() + delayMs;
     if (!line.proposing && !line.waiting.isEmpty() && at < line.dueAt) {
@@ -183,6 +207,7 @@ final class PacketBuffer implements Link.Keeper {
     line.gatherMs = Math.min(most, GATHER_MS * batch.size());
     line.proposedAt = millis();
     line.proposing = true;
+    line.awaited &= line.waiting.size() > BATCH_FRAGMENTS;
     var _ =
         replica
             .propose(command(batch, line))
@@ -190,7 +215,7 @@ final class PacketBuffer implements Link.Keeper {
                 (_, failure) -> {
                   line.proposing = false;
                   boolean full = line.waiting.size() >= BATCH_FRAGMENTS;
-                  proposeIn(failure != null ? POLL_MS : full ? 0 : line.gatherMs, line);
+                  proposeIn(failure != null ? POLL_MS : full ? 0 : gatherMs(line), line);
                 },
                 loop);
   }

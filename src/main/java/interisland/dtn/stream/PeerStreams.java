@@ -7,30 +7,33 @@ import java.util.List;
 
 /** The state of the messages between this island and one other. It is stored as Cbor. */
 final class PeerStreams {
-  /** One channel, both ways. Numbers count fragments. */
+  /** One channel, both ways. Numbers count fragments. Most are unused, and then store nothing. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   static final class Streams {
     public long next;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges unacknowledged = new Ranges();
 
     /** When the first unacknowledged fragment became the first, or was last sent again. */
     public long stalledSince;
 
     /** When the first unacknowledged fragment became the first, or 0 with none. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unacknowledgedSince;
 
     /** The fragments below this were written before the other's epoch was known. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unnamedBelow;
 
     /** How many {@link SharedBodies} it holds. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long shares;
 
     public long delivered;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges received = new Ranges();
 
     /** The fragments received and not yet delivered that end a message. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges ends = new Ranges();
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)

@@ -62,6 +62,10 @@ public final class Plan {
     return List.copyOf(neighbours.getOrDefault(party, Collections.emptySortedSet()));
   }
 
+  public int neighbourCount(String party) {
+    return neighbours.getOrDefault(party, Collections.emptySortedSet()).size();
+  }
+
   /** The window that is open at this time. */
   public Optional<Window> current(String from, String to, long time) {
     return currentOrNext(from, to, time).filter(window -> window.isOpen(time));

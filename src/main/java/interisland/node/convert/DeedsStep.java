@@ -12,6 +12,7 @@ import interisland.federation.Deeds;
 import interisland.node.gateway.Island;
 import interisland.zone.Zone;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class DeedsStep implements Step {
   private static final byte[] SETTINGS = Keyspace.FEED.key(0).toBytes();
+  private static final byte[] DEEDS = Keyspace.FEED.key(70).toBytes();
   private static final int FEEDS = 1;
   private static final int CEDED_LISTINGS = 18;
   private static final int MAX_PATTERNS = 1000;
@@ -44,7 +46,8 @@ final class DeedsStep implements Step {
     settings.put("suffixesFollowed", -1); // so that the marks of moves leave the list
 
     Deeds deeds = deeds(before);
-    ObjectNode tenures = settings.putObject("tenures").putPOJO("deeds", deeds.all());
+    next.store().put(DEEDS, Cbor.encode(Map.of("deeds", deeds.all())));
+    ObjectNode tenures = settings.putObject("tenures");
     ObjectNode awaited = tenures.putObject("awaited");
     ArrayNode unlisted = tenures.putArray("unlisted");
     for (Name apex : onTheirWay(before)) {

@@ -199,7 +199,7 @@ final class BulletinReceiver {
    */
   private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] listRoot) {
     Feed.State state = feed.state;
-    ListedDeeds before = list.bulletin.complete() ? null : state.deeds;
+    ListedDeeds before = list.bulletin.complete() ? null : feed.deeds.get();
     ListedDeeds changes = list.bulletin.deeds();
     ListedDeeds deeds = changes == null ? before : changes.onTopOf(before);
     SignedHeartbeat told = list.bulletin.beat();

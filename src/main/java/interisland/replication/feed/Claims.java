@@ -70,7 +70,7 @@ final class Claims {
   /** Whether an origin's list may answer and deny a name. */
   boolean speaksFor(Feed feed, Name name) {
     Deed deed = registry.tenures.deeds().of(name);
-    ListedDeeds listed = feed.state.deeds;
+    ListedDeeds listed = feed.deeds.get();
     return deed != null
         && deed.holder().equals(feed.origin)
         && registry.topology().isIsland(feed.origin)
@@ -147,7 +147,7 @@ final class Claims {
     }
     Feed feed = registry.feeds.get(deed.holder());
     // No list without deeds speaks for a later generation, so only generation 0 needs this.
-    return deed.since() == 0 && (feed == null || feed.state.deeds == null);
+    return deed.since() == 0 && (feed == null || feed.deeds.get() == null);
   }
 
   private Map<Name, Claim> claims(Zones before) {
@@ -158,8 +158,8 @@ final class Claims {
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {
-      if (!feed.own && feed.state.deeds != null) {
-        feed.state.deeds.entries().keySet().stream()
+      if (!feed.own && feed.deeds.get() instanceof ListedDeeds listed) {
+        listed.entries().keySet().stream()
             .filter(suffix -> feed.origin.equals(deeds.holder(suffix)))
             .forEach(bounds::add);
       }
@@ -226,7 +226,7 @@ final class Claims {
     if (entering || !speaksFor(feed, name)) {
       return Claim.awaited(name, holder);
     }
-    boolean merged = feed.state.deeds != null && feed.state.deeds.isMerged(name);
+    boolean merged = feed.deeds.get() instanceof ListedDeeds listed && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
   }
 

@@ -12,7 +12,6 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
-import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.ListedDeeds;
@@ -24,7 +23,6 @@ import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -52,18 +50,6 @@ final class Feed {
 
     /** Counts the heartbeats taken here. */
     long version;
-
-    /** What the list speaks for. Null until a heartbeat has said, and then only generation 0. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @Nullable ListedDeeds deeds;
-
-    /** The version at which the deeds last changed. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    long deedsVersion;
-
-    /** The version at which each suffix's entry changed, while a subscriber may lack that. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Name, Long> deedChanges = new TreeMap<>();
 
     /** The source of numbers for seals, folders and generations. */
     long counter;
@@ -233,6 +219,7 @@ final class Feed {
   final boolean own;
   final State state;
   final Catalog catalog;
+  final DeedList deeds;
   final Timeline timeline;
   final Lineages lineages;
   final StoredMap<Holding> holdings;
@@ -265,6 +252,7 @@ final class Feed {
     own = origin.equals(context.island());
     Store store = context.store();
     catalog = new Catalog(store, origin);
+    deeds = new DeedList(store, origin);
     timeline = new Timeline(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
     carriedHeads =
@@ -291,35 +279,15 @@ final class Feed {
   }
 
   /** Takes the deeds of the heartbeat that is about to be taken, and says whether they differ. */
-  boolean list(@Nullable ListedDeeds deeds) {
-    boolean differ = !Objects.equals(deeds, state.deeds);
-    if (differ) {
-      long sent =
-          subscribers.values().stream()
-              .mapToLong(each -> each.state.listSent)
-              .min()
-              .orElse(Long.MAX_VALUE);
-      ListedDeeds.differences(state.deeds, deeds)
-          .forEach(suffix -> state.deedChanges.put(suffix, state.version + 1));
-      state.deedChanges.values().removeIf(version -> version <= sent);
-      state.deeds = deeds;
-      state.deedsVersion = state.version + 1;
-    }
-    return differ;
-  }
-
-  /** What a subscriber with this version of the list lacks of the deeds, or null if nothing. */
-  @Nullable ListedDeeds deedsSince(long version) {
-    if (state.deeds == null || state.deedsVersion <= version) {
-      return null;
-    }
-    return version == Cursor.NONE
-        ? state.deeds
-        : state.deeds.changesAt(
-            state.deedChanges.entrySet().stream()
-                .filter(each -> each.getValue() > version)
-                .map(Map.Entry::getKey)
-                .toList());
+  boolean list(@Nullable ListedDeeds listed) {
+    return deeds.take(
+        listed,
+        state.version + 1,
+        () ->
+            subscribers.values().stream()
+                .mapToLong(each -> each.state.listSent)
+                .min()
+                .orElse(Long.MAX_VALUE));
   }
 
   long epoch() {

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.federation.plan.Plan;
 import interisland.replication.feed.wire.Catalog;
@@ -19,6 +20,7 @@ import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,6 +60,12 @@ final class FeedSender {
    * each.
    */
   private static final long REST_MS = 250;
+
+  /**
+   * What a fleet's rest gains for each command that a message needs, so that a stream of changes
+   * leaves the state loop time for the updates themselves.
+   */
+  private static final long REST_A_COMMAND_MS = 24;
 
   private record Alike(Pipeline.Plan plan, List<FeedSubscriber> subscribers) {}
 
@@ -121,6 +129,21 @@ final class FeedSender {
 
   /** Plans a message for each subscriber, round after round. Those due the same share one. */
   void pump(Feed feed) {
+    pump(feed, feed.subscribers.values());
+  }
+
+  /** In a fleet, the others wait for the next turn. Each commit would otherwise visit them all. */
+  private void pumpAfter(Feed feed, List<FeedSubscriber> sent) {
+    pump(
+        feed,
+        feed.subscribers.size() <= 2 * MAX_ALIKE
+            ? feed.subscribers.values()
+            : sent.stream()
+                .filter(each -> each.equals(feed.subscribers.get(each.island)))
+                .toList());
+  }
+
+  private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
     if (feed.state.intake != null) {
       return; // the list is not that of any heartbeat
     }
@@ -131,7 +154,7 @@ final class FeedSender {
       agenda.changed(feed.origin);
       return;
     }
-    List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
+    List<FeedSubscriber> waiting = new ArrayList<>(subscribers);
     waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     // The others wait for a message or an order, which wakes the feed. Our own is visited in every
     // turn.
@@ -174,7 +197,8 @@ final class FeedSender {
             .gather(Gatherers.windowFixed(MAX_ALIKE))
             .forEach(
                 some ->
-                    new PlannedMessage(context, turnstile, alike.plan(), some, () -> pump(feed))
+                    new PlannedMessage(
+                            context, turnstile, alike.plan(), some, () -> pumpAfter(feed, some))
                         .start(feed, encodings));
       }
       waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
@@ -236,7 +260,7 @@ final class FeedSender {
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
-    ListedDeeds deeds = feed.deedsSince(listSent);
+    ListedDeeds deeds = feed.deeds.since(listSent);
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -340,17 +364,17 @@ final class FeedSender {
   /** All rests end together, so that those who are current go on sharing their messages. */
   private void rest(Pipeline pipeline) {
     if (resting.isEmpty()) {
-      context
-          .replica()
-          .loop()
-          .schedule(
-              REST_MS,
-              () -> {
-                resting.clear();
-                pump(registry.get().own());
-              });
+      Loop loop = context.replica().loop();
+      loop.schedule(
+          REST_MS,
+          () -> loop.schedule(resting.size() / MAX_ALIKE * REST_A_COMMAND_MS, this::endRests));
     }
     resting.add(pipeline);
+  }
+
+  private void endRests() {
+    resting.clear();
+    pump(registry.get().own());
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */

@@ -124,7 +124,7 @@ final class Publisher {
   /** Makes a heartbeat if the list no longer says which deeds the island holds. */
   void listDeeds(Feed own) {
     if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
-        .equals(own.state.deeds)) {
+        .equals(own.deeds.get())) {
       beat(own);
     }
   }
@@ -187,7 +187,7 @@ final class Publisher {
     long number = own.state.beat.number() + 1;
     Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
     var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
-    byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.state.deeds);
+    byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.deeds.get());
     byte[] root = own.timeline.rootWith(listRoot, news);
     own.timeline.take(
         news, Math.max(context.replica().time(), own.timeline.heard()), own.state.version + 1);

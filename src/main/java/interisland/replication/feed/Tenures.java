@@ -1,12 +1,14 @@
 package interisland.replication.feed;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Zone;
 import java.util.Collections;
 import java.util.List;
@@ -23,11 +25,14 @@ import org.jspecify.annotations.Nullable;
  * adds it or gives it up. The state loop owns it.
  */
 final class Tenures {
-  /** All that is stored. */
+  private static final byte[] DEEDS = FeedTable.DEEDS.key().toBytes();
+
+  /** A fleet has many deeds, so they have a row of their own, from the founding on. */
+  private record Adopted(List<Deed> deeds) {}
+
+  /** All else that is stored. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class State {
-    /** Null until the founding. */
-    @Nullable List<Deed> deeds;
 
     SortedMap<Name, Papers.Promise> awaited = new TreeMap<>();
 
@@ -51,12 +56,15 @@ final class Tenures {
   private final Context context;
   private final Registry registry;
   private Deeds deeds;
+  private boolean founded;
 
   Tenures(Context context, Registry registry, State state) {
     this.context = context;
     this.registry = registry;
     this.state = state;
-    deeds = new Deeds(Objects.requireNonNullElse(state.deeds, List.of()));
+    byte[] saved = context.store().get(DEEDS);
+    founded = saved != null;
+    deeds = new Deeds(saved == null ? List.of() : Cbor.decode(saved, Adopted.class).deeds());
   }
 
   Deeds deeds() {
@@ -64,16 +72,17 @@ final class Tenures {
   }
 
   boolean isUnfounded() {
-    return state.deeds == null;
+    return !founded;
   }
 
   /** Takes the directory's deeds, and says whether they differ. */
   @SuppressWarnings("ReferenceEquality") // comparing all deeds on every log entry would be slow
   boolean adopt(Deeds latest) {
-    boolean differs = latest != deeds && !latest.all().equals(state.deeds);
+    boolean differs = !founded || (latest != deeds && !latest.all().equals(deeds.all()));
     deeds = latest;
     if (differs) {
-      state.deeds = latest.all();
+      founded = true;
+      context.store().put(DEEDS, Cbor.encode(new Adopted(latest.all())));
       changed();
       registry.claims.reassignSoon();
     }

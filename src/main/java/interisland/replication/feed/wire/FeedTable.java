@@ -29,7 +29,9 @@ public enum FeedTable {
   LINEAGES(42),
   PRELUDES(50),
   UNSTAMPED_VERSIONS(51),
-  LESSONS(60);
+  LESSONS(60),
+  DEEDS(70),
+  LISTED_DEEDS(71);
 
   private final int code;
 

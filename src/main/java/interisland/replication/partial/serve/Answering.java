@@ -37,7 +37,8 @@ public final class Answering {
     round = (round + 1) % rounds;
     int place = 0;
     for (NameSubscriber subscriber : subscriptions.subscribers()) {
-      if (place++ / QUIET_A_TURN == round || !subscriber.isQuiet()) {
+      if (place++ / QUIET_A_TURN == round || subscriber.mayHaveWork()) {
+        subscriber.noteRequests();
         chores.computeIfAbsent(subscriber.island, this::choresFor).forEach(LeaderTask::lead);
       }
     }
@@ -61,6 +62,7 @@ public final class Answering {
     NameRequest.Message message = NameRequest.Message.read(bytes);
     NameSubscriber subscriber = subscriptions.subscriber(from);
     message.requests().forEach(subscriber.asked::add);
+    subscriber.noteRequests();
     if (message.time() > subscriber.written.heard) {
       subscriber.written.heard = message.time();
       subscriber.written.save();

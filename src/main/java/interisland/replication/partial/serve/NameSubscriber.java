@@ -38,6 +38,7 @@ public final class NameSubscriber {
 
   private final Store store;
   private final NavigableMap<Name, Served> zones = new TreeMap<>();
+  private boolean hadRequests;
   private @Nullable Sweep sweep;
   private byte @Nullable [] leavingFrom;
 
@@ -109,9 +110,13 @@ public final class NameSubscriber {
     }
   }
 
-  /** Whether it has asked for nothing, and is owed no news. */
-  boolean isQuiet() {
-    return asked.isEmpty() && heldUp.isEmpty() && due.isEmpty() && !hasMarks() && sweep == null;
+  void noteRequests() {
+    hadRequests = !asked.isEmpty() || !heldUp.isEmpty();
+  }
+
+  /** A hint for the leader, which is quick enough to ask of thousands in every turn. */
+  boolean mayHaveWork() {
+    return hadRequests || !due.isEmpty() || sweep != null;
   }
 
   boolean hasMarks() {
