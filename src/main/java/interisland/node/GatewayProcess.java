@@ -2,7 +2,6 @@ package interisland.node;
 
 import interisland.base.health.Alarms;
 import interisland.base.store.RocksDisk;
-import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
 import interisland.base.udp.CollectorThreads;
 import interisland.base.udp.ThreadPriority;
@@ -34,6 +33,7 @@ import java.security.SecureRandom;
 import java.security.Security;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -69,7 +69,10 @@ public final class GatewayProcess {
     FencePort fencePort = new FencePort(own.peer());
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
-    Loop linkLoop = urgentLoop("link");
+    ThreadLoop linkLoop = urgentLoop("link");
+    ThreadLoop stateLoop = urgentLoop("state");
+    ThreadLoop fenceLoop = urgentLoop("fence");
+    ThreadLoop ticketLoop = urgentLoop("tickets");
     var tcp = new TcpConvergenceLayer(wire, config.party().number(), linkLoop, alarms);
     Member self =
         own.members().stream()
@@ -87,7 +90,7 @@ public final class GatewayProcess {
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
             new Environment(
                 urgentLoop("raft"),
-                urgentLoop("state"),
+                stateLoop,
                 pool("checkpoint"),
                 disk,
                 lanes.forLog(),
@@ -95,12 +98,12 @@ public final class GatewayProcess {
                 config.clock(),
                 alarms),
             new Gateway.Ports(
-                urgentLoop("fence"),
+                fenceLoop,
                 fencePort,
                 linkLoop,
                 tcp,
                 urgentLoop("exchange"),
-                urgentLoop("tickets"),
+                ticketLoop,
                 lanes.forJournals(),
                 pool("background"),
                 Clock.systemUTC(),
@@ -164,12 +167,14 @@ public final class GatewayProcess {
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
               });
+      Resting resting = new Resting(gateway, List.of(linkLoop, stateLoop, fenceLoop, ticketLoop));
       while (true) {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
         neighbours.poll();
         health.poll();
+        resting.poll();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -193,8 +198,8 @@ public final class GatewayProcess {
   }
 
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
-  private static Loop urgentLoop(String name) {
-    Loop loop = new ThreadLoop(name);
+  private static ThreadLoop urgentLoop(String name) {
+    ThreadLoop loop = new ThreadLoop(name);
     loop.execute(ThreadPriority.WRITES::claim);
     return loop;
   }
