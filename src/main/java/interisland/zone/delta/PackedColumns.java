@@ -5,6 +5,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Compression;
 import interisland.base.codec.MalformedException;
+import java.util.function.BiFunction;
 
 /**
  * Columns that are each plain or through zstd. A copy has only such, since the time to read it
@@ -26,10 +27,10 @@ final class PackedColumns {
 
   /** Packs a part of a zone's copy. */
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  static byte[] pack(byte[][] fields) {
+  static byte[] pack(byte[][] fields, BiFunction<Column, byte[], byte[]> packer) {
     ByteWriter out = new ByteWriter().u8(COPY_FORMAT);
     for (Column column : Column.values()) {
-      out.raw(pack(column, fields[column.ordinal()]));
+      out.raw(packer.apply(column, fields[column.ordinal()]));
     }
     return out.toBytes();
   }
@@ -40,8 +41,12 @@ final class PackedColumns {
 
   /** In a tenth of the time, and up to a tenth longer. */
   static byte[] packQuickly(byte[] plain) {
+    return packAt(QUICK_LEVEL, plain);
+  }
+
+  static byte[] packAt(int level, byte[] plain) {
     return shorter(
-        plain, plain.length < WORTH_COMPRESSING ? plain : Compression.compress(plain, QUICK_LEVEL));
+        plain, plain.length < WORTH_COMPRESSING ? plain : Compression.compress(plain, level));
   }
 
   private static byte[] shorter(byte[] plain, byte[] compressed) {
