@@ -25,7 +25,7 @@ class Day:
         self.lab = lab
         self.figures: dict[str, Any] = {}
         self.novices: list[Host] = []
-        # Sites that share cores all work at the same moments, so the emptiest host's are shown apart.
+        # Sites that share cores all work at the same moments, so the emptiest host is shown apart.
         crowds = Counter(site.address[0] for site in lab.sites)
         emptiest, _ = crowds.most_common()[-1]
         self.uncrowded = {site.island for site in lab.sites if site.address[0] == emptiest}
@@ -53,11 +53,11 @@ class Day:
         command.print_json(self.figures)
 
     def note(self, name: str, values: dict[str, float]) -> None:
-        """Keeps the highest median and the highest value at each rate of link."""
+        """Keeps the highest median, 99th percentile and maximum at each rate of link."""
         worst = self.figures.setdefault(name, {})
         for rate in sorted(set(self.lab.rates.values())):
-            if some := [each for site, each in values.items() if self.lab.rates[site] == rate]:
-                now = round(median_high(some), 2), round(max(some), 2)
+            if some := sorted(each for at, each in values.items() if self.lab.rates[at] == rate):
+                now = [round(some[(len(some) - 1) * share // 100], 2) for share in (50, 99, 100)]
                 worst[rate] = list(map(max, now, worst.get(rate, now)))
         if len(self.uncrowded) < len(self.lab.sites) and not name.startswith("uncrowded"):
             self.note(f"uncrowded_{name}", {at: values[at] for at in self.uncrowded & set(values)})
@@ -75,10 +75,11 @@ class Day:
     def updates(self, sites: list[Host]) -> None:
         """Five that are each followed to the sites, and then 200 at 20 a second."""
         lab, (_, url), took = self.lab, self.lab.leader(), []
+        web = OneConnection(lab.endpoints, url)
         for number in range(205):
             time.sleep(3 if number < 5 else 0.05)
             start = time.monotonic()
-            lab.shared.edit(lab.web, url)
+            lab.shared.edit(web, url)
             took.append(round(1000 * (time.monotonic() - start), 1))
             if number < 5:
                 self.await_current(sites)

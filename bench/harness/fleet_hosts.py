@@ -1,10 +1,12 @@
 """A fleet's hosts. They know every version of every zone, and check each answer and ticket."""
 
+import http.client
 import json
 import random
 import re
 import socket
 import ssl
+import urllib.parse
 import urllib.request
 from bisect import bisect_right
 from typing import Any
@@ -22,9 +24,9 @@ class Web:
 
     def __init__(self, endpoints: Any) -> None:
         self.token = endpoints["token"]
-        tls = ssl.create_default_context(cadata=endpoints.get("certificate"))
+        self.tls = ssl.create_default_context(cadata=endpoints.get("certificate"))
         self.opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
         )
 
     def text(self, url: str) -> str:
@@ -35,6 +37,28 @@ class Web:
 
     def as_operator(self, url: str, body: bytes | None = None) -> Any:
         return json.loads(fetch(self.opener, url, body, self.token, 90))
+
+
+class OneConnection(Web):
+    """Keeps its connection to one gateway, so that no handshake is timed."""
+
+    def __init__(self, endpoints: Any, url: str) -> None:
+        super().__init__(endpoints)
+        scheme, _, host = url.partition("://")
+        self.connection = (
+            http.client.HTTPSConnection(host, timeout=90, context=self.tls)
+            if scheme == "https"
+            else http.client.HTTPConnection(host, timeout=90)
+        )
+        self.connection.connect()
+
+    def as_operator(self, url: str, body: bytes | None = None) -> Any:
+        path = urllib.parse.urlsplit(url).path
+        self.connection.request("POST", path, body, {"Authorization": f"Bearer {self.token}"})
+        reply = self.connection.getresponse()
+        if reply.status != 200:
+            raise Failure(f"{url}: {reply.status} {reply.read()[:500]!r}")
+        return json.load(reply)
 
 
 class Zone:

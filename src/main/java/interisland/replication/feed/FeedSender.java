@@ -95,6 +95,7 @@ final class FeedSender {
   /** A sequence of an own zone at which a full segment has ended. */
   private record Seam(long id, long sequence) {}
 
+  private static final int MAX_TURNS_PASSED_OVER = 4;
   private static final int MAX_SEAMS = 4096;
 
   /** What has been read for the present round of subscribers. */
@@ -155,7 +156,7 @@ final class FeedSender {
       return;
     }
     List<FeedSubscriber> waiting = new ArrayList<>(subscribers);
-    waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+    waiting.removeIf(subscriber -> isPassedOver(subscriber) || !lacksAny(feed, subscriber));
     // The others wait for a message or an order, which wakes the feed. Our own is visited in every
     // turn.
     waiting.stream()
@@ -168,7 +169,7 @@ final class FeedSender {
               context.transport(),
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
-      waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
+      waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
       // Those that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =
           waiting.stream().filter(each -> lacksList(feed, each)).toList();
@@ -203,6 +204,20 @@ final class FeedSender {
       }
       waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     }
+  }
+
+  private static boolean isPassedOver(FeedSubscriber subscriber) {
+    return subscriber.pipeline.turnsPassedOver > 0 && subscriber.pipeline.turnsPassedOver-- > 0;
+  }
+
+  /** Most of a fleet may be out of reach, and asking after each would take most of every turn. */
+  private static boolean hasRoom(Feed feed, Round round, FeedSubscriber subscriber) {
+    boolean room = round.hasRoom(subscriber, SessionStream.QUICK);
+    if (!room && feed.own) {
+      subscriber.pipeline.turnsPassedOver =
+          Math.min(MAX_TURNS_PASSED_OVER, feed.subscribers.size() / (4 * MAX_ALIKE));
+    }
+    return room;
   }
 
   private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {

@@ -17,8 +17,8 @@ final class Leader {
   private static final long BEAT_PAUSE_REAL_MS = 1000;
   private static final long SHORTEST_BEAT_PAUSE_REAL_MS = 200;
   private static final int BEATS_A_BOUND = 4;
-  private static final int SITES_A_SLOT = 32;
-  private static final int SLOTS = 64;
+  private static final int SITES_A_SLOT = 16;
+  private static final int SLOTS = 128;
 
   private final Context context;
   private final Supplier<Registry> registry;

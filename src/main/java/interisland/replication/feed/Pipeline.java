@@ -63,6 +63,9 @@ final class Pipeline {
   /** The mission time at which a bulletin was last planned. */
   long bulletinAt;
 
+  /** For so many turns more, a fleet's site is taken to have no room. */
+  int turnsPassedOver;
+
   boolean isFull() {
     return drafts.size() >= MAX_MESSAGES;
   }
