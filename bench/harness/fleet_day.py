@@ -11,7 +11,7 @@ from statistics import median_high
 from typing import Any
 
 from harness import command, fleet_polls
-from harness.fleet_hosts import Host
+from harness.fleet_hosts import Host, OneConnection, Zone
 from harness.fleet_lab import FleetLab
 from harness.machine import await_true
 
@@ -98,7 +98,7 @@ class Day:
         self.misses(len(self.lab.on_demand.hosts) - 1)
         self.lab.restart(leader)
 
-    def cut(self, sites: list[Host], edits: int) -> None:
+    def cut(self, sites: list[Host], edits: int, one_popular: bool) -> None:
         """The sites go at different serials. Their hosts go on asking and updating."""
         lab, (_, url) = self.lab, self.lab.leader()
 
@@ -106,10 +106,15 @@ class Day:
             lab.set_link(site, "down")
             lab.zones[site.island].edit(lab.web, site.url)
 
+        def missed(place: int) -> Zone:
+            """The first group asks for another site's name: each of its own, or all of one."""
+            other = sites[-1 if one_popular else place - 1]
+            return lab.on_demand if place % CUT_GROUPS else lab.zones[other.island]
+
+        places = range(len(sites))
         for group in range(CUT_GROUPS):
             for_each(cut_off, sites[group::CUT_GROUPS])
-            zone = lab.on_demand if group else lab.zones[sites[-1].island]
-            fleet_polls.ask([(site, zone, None) for site in sites[group::CUT_GROUPS]])
+            fleet_polls.ask([(sites[at], missed(at), None) for at in places[group::CUT_GROUPS]])
             lab.shared.edit(lab.web, url, math.ceil(edits / CUT_GROUPS))
             lab.on_demand.edit(lab.web, url)
             time.sleep(1)
@@ -179,7 +184,7 @@ def run(options: Namespace, lab: FleetLab) -> bool:
         with day.event("killed_leader"):
             day.kill_leader()
         with day.event("cuts"):
-            day.cut(cut, options.burst // 10)
+            day.cut(cut, options.burst // 10, options.one_popular)
         with day.event("idle_beside_silent"):
             time.sleep(IDLE_S)
         with day.event("updates_beside_silent"):
