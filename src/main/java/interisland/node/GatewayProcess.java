@@ -70,7 +70,7 @@ public final class GatewayProcess {
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
     ThreadLoop linkLoop = urgentLoop("link");
-    ThreadLoop raftLoop = urgentLoop("raft") ;
+    ThreadLoop raftLoop = urgentLoop("raft");
     ThreadLoop stateLoop = urgentLoop("state");
     ThreadLoop fenceLoop = urgentLoop("fence");
     ThreadLoop ticketLoop = urgentLoop("tickets");
@@ -169,7 +169,8 @@ public final class GatewayProcess {
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
               });
-      Resting resting = new Resting(gateway, List.of(linkLoop, raftLoop, stateLoop, fenceLoop, ticketLoop));
+      Resting resting =
+          new Resting(gateway, List.of(linkLoop, raftLoop, stateLoop, fenceLoop, ticketLoop));
       while (true) {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);

@@ -158,7 +158,8 @@ final class Claims {
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {
-      if (!feed.own && feed.deeds.get() instanceof ListedDeeds listed) {
+      ListedDeeds listed = feed.deeds.get();
+      if (!feed.own && listed != null) {
         listed.entries().keySet().stream()
             .filter(suffix -> feed.origin.equals(deeds.holder(suffix)))
             .forEach(bounds::add);
@@ -226,7 +227,8 @@ final class Claims {
     if (entering || !speaksFor(feed, name)) {
       return Claim.awaited(name, holder);
     }
-    boolean merged = feed.deeds.get() instanceof ListedDeeds listed && listed.isMerged(name);
+    ListedDeeds listed = feed.deeds.get();
+    boolean merged = listed != null && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
   }
 
