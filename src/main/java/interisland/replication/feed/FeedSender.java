@@ -156,7 +156,11 @@ final class FeedSender {
       return;
     }
     List<FeedSubscriber> waiting = new ArrayList<>(subscribers);
-    waiting.removeIf(subscriber -> isPassedOver(subscriber) || !lacksAny(feed, subscriber) || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
+    waiting.removeIf(
+        subscriber ->
+            isPassedOver(subscriber)
+                || !lacksAny(feed, subscriber)
+                || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
     // The others wait for a message or an order, which wakes the feed. Our own is visited in every
     // turn.
     waiting.stream()
