@@ -24,7 +24,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A loop that may rest does so once no other thread has given it a task for this long. */
-  private static final long REST_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REST_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long RESTING_PAUSE_MS = 4000;
 

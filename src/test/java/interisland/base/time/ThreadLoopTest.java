@@ -47,8 +47,11 @@ class ThreadLoopTest {
     }
 
     runs.acquire();
-    loop.execute(() -> {});
-    runs.acquire(20); // at a resting pace these would outlast the test's time
+    // At a resting pace, these would outlast the test's time.
+    for (int i = 0; i < 20; i++) {
+      loop.execute(() -> {});
+      runs.acquire();
+    }
   }
 
   @Test
