@@ -19,6 +19,9 @@ final class ShardImage {
   /** Below the bits of a tag, so that its names share a shard. */
   private static final int MAX_DEPTH = 18;
 
+  /** In a table of about a gigabyte, half the room is worth twice the repacking. */
+  private static final int HUGE_DEPTH = 13;
+
   private static final int LEAST_SHARE_DIVISOR = 16;
   private static final int MIN_SPARE_BYTES = 128;
   private static final int MIN_SPARE_SLOTS = 6;
@@ -47,7 +50,8 @@ final class ShardImage {
      */
     int capacity(long length, int prefix, int depth, int nextEntryBytes) {
       long place = ((2L * prefix + 1) * SPREAD) >> (depth + 1);
-      long spare = length / spareDivisor * (SPREAD / 2 + place) / SPREAD;
+      int divisor = this == BUSY && depth >= HUGE_DEPTH ? 2 * spareDivisor : spareDivisor;
+      long spare = length / divisor * (SPREAD / 2 + place) / SPREAD;
       return Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
     }
   }
