@@ -3,6 +3,7 @@
 import math
 import time
 from argparse import Namespace
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ from statistics import median_high
 from typing import Any
 
 from harness import command, fleet_polls
-from harness.fleet_hosts import Host
+from harness.fleet_hosts import Host, OneConnection, Zone
 from harness.fleet_lab import FleetLab
 from harness.machine import await_true
 
@@ -24,6 +25,10 @@ class Day:
         self.lab = lab
         self.figures: dict[str, Any] = {}
         self.novices: list[Host] = []
+        # Sites that share cores all work at the same moments, so the emptiest host is shown apart.
+        crowds = Counter(site.address[0] for site in lab.sites)
+        emptiest, _ = crowds.most_common()[-1]
+        self.uncrowded = {site.island for site in lab.sites if site.address[0] == emptiest}
 
     @contextmanager
     def event(self, name: str) -> Iterator[None]:
@@ -48,12 +53,14 @@ class Day:
         command.print_json(self.figures)
 
     def note(self, name: str, values: dict[str, float]) -> None:
-        """Keeps the highest median and the highest value at each rate of link."""
+        """Keeps the highest median, 99th percentile and maximum at each rate of link."""
         worst = self.figures.setdefault(name, {})
         for rate in sorted(set(self.lab.rates.values())):
-            if some := [each for site, each in values.items() if self.lab.rates[site] == rate]:
-                now = round(median_high(some), 2), round(max(some), 2)
+            if some := sorted(each for at, each in values.items() if self.lab.rates[at] == rate):
+                now = [round(some[(len(some) - 1) * share // 100], 2) for share in (50, 99, 100)]
                 worst[rate] = list(map(max, now, worst.get(rate, now)))
+        if len(self.uncrowded) < len(self.lab.sites) and not name.startswith("uncrowded"):
+            self.note(f"uncrowded_{name}", {at: values[at] for at in self.uncrowded & set(values)})
 
     def current(self, sites: list[Host]) -> dict[str, float]:
         return fleet_polls.await_current([(site, self.lab.shared, None) for site in sites])
@@ -68,10 +75,11 @@ class Day:
     def updates(self, sites: list[Host]) -> None:
         """Five that are each followed to the sites, and then 200 at 20 a second."""
         lab, (_, url), took = self.lab, self.lab.leader(), []
+        web = OneConnection(lab.endpoints, url)
         for number in range(205):
             time.sleep(3 if number < 5 else 0.05)
             start = time.monotonic()
-            lab.shared.edit(lab.web, url)
+            lab.shared.edit(web, url)
             took.append(round(1000 * (time.monotonic() - start), 1))
             if number < 5:
                 self.await_current(sites)
@@ -90,7 +98,7 @@ class Day:
         self.misses(len(self.lab.on_demand.hosts) - 1)
         self.lab.restart(leader)
 
-    def cut(self, sites: list[Host], edits: int) -> None:
+    def cut(self, sites: list[Host], edits: int, one_popular: bool) -> None:
         """The sites go at different serials. Their hosts go on asking and updating."""
         lab, (_, url) = self.lab, self.lab.leader()
 
@@ -98,10 +106,15 @@ class Day:
             lab.set_link(site, "down")
             lab.zones[site.island].edit(lab.web, site.url)
 
+        def missed(place: int) -> Zone:
+            """The first group asks for another site's name: each of its own, or all of one."""
+            other = sites[-1 if one_popular else place - 1]
+            return lab.on_demand if place % CUT_GROUPS else lab.zones[other.island]
+
+        places = range(len(sites))
         for group in range(CUT_GROUPS):
             for_each(cut_off, sites[group::CUT_GROUPS])
-            zone = lab.on_demand if group else lab.zones[sites[-1].island]
-            fleet_polls.ask([(site, zone, None) for site in sites[group::CUT_GROUPS]])
+            fleet_polls.ask([(sites[at], missed(at), None) for at in places[group::CUT_GROUPS]])
             lab.shared.edit(lab.web, url, math.ceil(edits / CUT_GROUPS))
             lab.on_demand.edit(lab.web, url)
             time.sleep(1)
@@ -171,7 +184,7 @@ def run(options: Namespace, lab: FleetLab) -> bool:
         with day.event("killed_leader"):
             day.kill_leader()
         with day.event("cuts"):
-            day.cut(cut, options.burst // 10)
+            day.cut(cut, options.burst // 10, options.one_popular)
         with day.event("idle_beside_silent"):
             time.sleep(IDLE_S)
         with day.event("updates_beside_silent"):

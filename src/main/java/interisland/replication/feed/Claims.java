@@ -10,6 +10,7 @@ import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,7 +71,7 @@ final class Claims {
   /** Whether an origin's list may answer and deny a name. */
   boolean speaksFor(Feed feed, Name name) {
     Deed deed = registry.tenures.deeds().of(name);
-    ListedDeeds listed = feed.state.deeds;
+    ListedDeeds listed = feed.deeds.get();
     return deed != null
         && deed.holder().equals(feed.origin)
         && registry.topology().isIsland(feed.origin)
@@ -101,6 +102,7 @@ final class Claims {
           .setClaims(claims.values().stream().sorted(Comparator.comparing(Claim::suffix)).toList());
     }
     Zones after = context.editor().snapshot();
+    seekSitesBelowLocalZones(claims.values());
     if (reassignmentDue
         || changed.stream()
             .anyMatch(
@@ -131,6 +133,30 @@ final class Claims {
     }
   }
 
+  /**
+   * A local zone ends at each suffix below it. An excerpt shows those only as marks in their
+   * holder's list, which go when that suffix moves, so the sites are asked for too. Nobody is told
+   * the local zone's name.
+   */
+  private void seekSitesBelowLocalZones(Collection<Claim> claims) {
+    FeedTopology topology = registry.topology();
+    if (topology.federation.excerpt() == null) {
+      return;
+    }
+    for (Name apex : context.suffixes().local().all().toList()) {
+      String holder = topology.owner(apex);
+      if (holder != null && !registry.feeds.containsKey(holder)) {
+        registry.follow(holder);
+      }
+      claims.stream()
+          .filter(claim -> claim.state() == Claim.State.AWAITED)
+          .map(Claim::suffix)
+          .filter(suffix -> suffix.isWithin(apex) && !suffix.equals(apex))
+          .sorted()
+          .forEach(context.directory()::inquire);
+    }
+  }
+
   private boolean isOurs(@Nullable Claim claim) {
     return claim != null && claim.island().equals(context.island());
   }
@@ -147,7 +173,7 @@ final class Claims {
     }
     Feed feed = registry.feeds.get(deed.holder());
     // No list without deeds speaks for a later generation, so only generation 0 needs this.
-    return deed.since() == 0 && (feed == null || feed.state.deeds == null);
+    return deed.since() == 0 && (feed == null || feed.deeds.get() == null);
   }
 
   private Map<Name, Claim> claims(Zones before) {
@@ -158,8 +184,9 @@ final class Claims {
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {
-      if (!feed.own && feed.state.deeds != null) {
-        feed.state.deeds.entries().keySet().stream()
+      ListedDeeds listed = feed.deeds.get();
+      if (!feed.own && listed != null) {
+        listed.entries().keySet().stream()
             .filter(suffix -> feed.origin.equals(deeds.holder(suffix)))
             .forEach(bounds::add);
       }
@@ -196,8 +223,8 @@ final class Claims {
     }
     for (Name area : excerpt.areas()) {
       Claim above = Deeds.nearest(area, held::get);
-      if (above == null || (above.state() == Claim.State.UNLISTED && !held.containsKey(area))) {
-        areas.put(area, new Claim(area, hub, Claim.State.AREA));
+      if (above == null || (!above.listed() && !held.containsKey(area))) {
+        areas.put(area, new Claim(area, above == null ? hub : above.island(), Claim.State.AREA));
       }
     }
     return areas;
@@ -226,7 +253,8 @@ final class Claims {
     if (entering || !speaksFor(feed, name)) {
       return Claim.awaited(name, holder);
     }
-    boolean merged = feed.state.deeds != null && feed.state.deeds.isMerged(name);
+    ListedDeeds listed = feed.deeds.get();
+    boolean merged = listed != null && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
   }
 

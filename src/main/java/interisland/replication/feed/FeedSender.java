@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.federation.plan.Plan;
 import interisland.replication.feed.wire.Catalog;
@@ -19,6 +20,7 @@ import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -59,6 +61,12 @@ final class FeedSender {
    */
   private static final long REST_MS = 250;
 
+  /**
+   * What a fleet's rest gains for each command that a message needs, so that a stream of changes
+   * leaves the state loop time for the updates themselves.
+   */
+  private static final long REST_A_COMMAND_MS = 24;
+
   private record Alike(Pipeline.Plan plan, List<FeedSubscriber> subscribers) {}
 
   private record Stretch(
@@ -87,6 +95,7 @@ final class FeedSender {
   /** A sequence of an own zone at which a full segment has ended. */
   private record Seam(long id, long sequence) {}
 
+  private static final int MAX_TURNS_PASSED_OVER = 4;
   private static final int MAX_SEAMS = 4096;
 
   /** What has been read for the present round of subscribers. */
@@ -121,6 +130,21 @@ final class FeedSender {
 
   /** Plans a message for each subscriber, round after round. Those due the same share one. */
   void pump(Feed feed) {
+    pump(feed, feed.subscribers.values());
+  }
+
+  /** In a fleet, the others wait for the next turn. Each commit would otherwise visit them all. */
+  private void pumpAfter(Feed feed, List<FeedSubscriber> sent) {
+    pump(
+        feed,
+        feed.subscribers.size() <= 2 * MAX_ALIKE
+            ? feed.subscribers.values()
+            : sent.stream()
+                .filter(each -> each.equals(feed.subscribers.get(each.island)))
+                .toList());
+  }
+
+  private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
     if (feed.state.intake != null) {
       return; // the list is not that of any heartbeat
     }
@@ -131,8 +155,12 @@ final class FeedSender {
       agenda.changed(feed.origin);
       return;
     }
-    List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
-    waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+    List<FeedSubscriber> waiting = new ArrayList<>(subscribers);
+    waiting.removeIf(
+        subscriber ->
+            isPassedOver(subscriber)
+                || !lacksAny(feed, subscriber)
+                || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
     // The others wait for a message or an order, which wakes the feed. Our own is visited in every
     // turn.
     waiting.stream()
@@ -145,7 +173,7 @@ final class FeedSender {
               context.transport(),
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
-      waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
+      waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
       // Those that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =
           waiting.stream().filter(each -> lacksList(feed, each)).toList();
@@ -174,11 +202,26 @@ final class FeedSender {
             .gather(Gatherers.windowFixed(MAX_ALIKE))
             .forEach(
                 some ->
-                    new PlannedMessage(context, turnstile, alike.plan(), some, () -> pump(feed))
+                    new PlannedMessage(
+                            context, turnstile, alike.plan(), some, () -> pumpAfter(feed, some))
                         .start(feed, encodings));
       }
       waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     }
+  }
+
+  private static boolean isPassedOver(FeedSubscriber subscriber) {
+    return subscriber.pipeline.turnsPassedOver > 0 && subscriber.pipeline.turnsPassedOver-- > 0;
+  }
+
+  /** Most of a fleet may be out of reach, and asking after each would take most of every turn. */
+  private static boolean hasRoom(Feed feed, Round round, FeedSubscriber subscriber) {
+    boolean room = round.hasRoom(subscriber, SessionStream.QUICK);
+    if (!room && feed.own) {
+      subscriber.pipeline.turnsPassedOver =
+          Math.min(MAX_TURNS_PASSED_OVER, feed.subscribers.size() / (4 * MAX_ALIKE));
+    }
+    return room;
   }
 
   private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {
@@ -236,7 +279,7 @@ final class FeedSender {
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
-    ListedDeeds deeds = feed.deedsSince(listSent);
+    ListedDeeds deeds = feed.deeds.since(listSent);
     SignedHeartbeat beat = feed.state.beat;
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -341,17 +384,17 @@ final class FeedSender {
   /** All rests end together, so that those who are current go on sharing their messages. */
   private void rest(Pipeline pipeline) {
     if (resting.isEmpty()) {
-      context
-          .replica()
-          .loop()
-          .schedule(
-              REST_MS,
-              () -> {
-                resting.clear();
-                pump(registry.get().own());
-              });
+      Loop loop = context.replica().loop();
+      loop.schedule(
+          REST_MS,
+          () -> loop.schedule(resting.size() / MAX_ALIKE * REST_A_COMMAND_MS, this::endRests));
     }
     resting.add(pipeline);
+  }
+
+  private void endRests() {
+    resting.clear();
+    pump(registry.get().own());
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */
