@@ -195,7 +195,7 @@ public final class GatewayProcess {
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
   private static Loop urgentLoop(String name) {
     Loop loop = new ThreadLoop(name);
-    loop.execute(ThreadPriority.WRITES::claim);
+    loop.execute((name.equals("state") ? ThreadPriority.STATE : ThreadPriority.WRITES)::claim);
     return loop;
   }
 

@@ -29,7 +29,7 @@ final class ShardImage {
     /** For a table that is loaded or tidied. */
     SERVING(32, 160),
     /** For a shard that has filled up, and so is likely to again. */
-    BUSY(4, 160),
+    BUSY(Integer.getInteger("trial.busy", 4), 160),
     BUILDING(1, 260);
 
     final int spareDivisor;

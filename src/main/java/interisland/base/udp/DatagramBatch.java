@@ -71,6 +71,10 @@ public final class DatagramBatch {
 
   private int built;
 
+  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
   /** The slots that hold a reply. */
   private final BitSet replies = new BitSet();
 
@@ -108,7 +112,18 @@ public final class DatagramBatch {
   }
 
   public boolean isFull() {
-    return size == capacity;
+    return size >= Math.min(capacity, Trial.slots);
+  }
+
+  /** Brings some slots into the processor's cache, with the waits overlapping. */
+  public void fetch(int from, int to) {
+    int sum = 0;
+    for (int slot = from; slot < to; slot++) {
+      long data = slot * stride + DATA;
+      sum += length(slot) + slots.get(JAVA_BYTE, slot * stride);
+      sum += slots.get(JAVA_BYTE, data) + slots.get(JAVA_BYTE, data + CACHE_LINE);
+    }
+    fetched = sum;
   }
 
   /** Copies a datagram to the start of an array, and returns its length. */
@@ -181,7 +196,7 @@ public final class DatagramBatch {
 
   void receive(int socket, int flags) {
     fill(socket, flags);
-    while (size == built && built < capacity) {
+    while (size == built && !isFull()) {
       grow();
       fill(socket, Linux.MSG_DONTWAIT);
     }
@@ -191,7 +206,7 @@ public final class DatagramBatch {
     size +=
         Math.max(
             0,
-            Linux.recvmmsg(socket, headers.address() + size * HEADER_BYTES, built - size, flags));
+            Linux.recvmmsg(socket, headers.address() + size * HEADER_BYTES, Math.max(0, Math.min(built, Trial.slots) - size), flags));
   }
 
   /** Sends the replies, as a rule with one call. A reply that fails is lost, as on a wire. */

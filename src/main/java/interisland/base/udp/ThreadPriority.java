@@ -16,10 +16,13 @@ import org.slf4j.LoggerFactory;
  */
 public enum ThreadPriority {
   /** Every lookup waits for it. */
-  LOOKUPS(-10, 300_000),
+  LOOKUPS(-Integer.getInteger("trial.lookups", 10), 300_000),
 
   /** Tickets and updates wait for it. */
-  WRITES(-5, 1_000_000);
+  WRITES(-Integer.getInteger("trial.writes", 5), 1_000_000),
+
+  /** It applies backlogs. */
+  STATE(-Integer.getInteger("trial.state", 5), 1_000_000);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
 

@@ -17,7 +17,7 @@ final class Shedding {
   private static final long LEAST_AGE_NANOS = 3_000_000;
 
   /** A socket's worth. So a burst that the socket could hold is answered whole, however slowly. */
-  static final int BURST_QUERIES = 8192;
+  static final int BURST_QUERIES = Integer.getInteger("trial.burst", 8192);
 
   /** More than a short queue holds. */
   private static final int STILL_BEHIND_QUERIES = 2048;
@@ -57,7 +57,7 @@ final class Shedding {
   synchronized boolean drops(int taken, boolean full, long ageNanos, long now) {
     takenSinceEmpty = full ? takenSinceEmpty + taken : 0;
     // Dropping empties the socket, so what follows soon is no new burst.
-    boolean standing = takenSinceEmpty > (queueShort ? 0 : BURST_QUERIES);
+    boolean standing = takenSinceEmpty > (queueShort ? 0 : interisland.base.udp.Trial.burst);
     long allowed = Math.clamp(WHOLE_WAIT_NANOS - waitNanos, LEAST_AGE_NANOS, MAX_AGE_NANOS);
     boolean old = standing && ageNanos > allowed;
     if (old || takenSinceEmpty > STILL_BEHIND_QUERIES) {

@@ -35,7 +35,10 @@ final class UdpWorker {
   /** A larger request goes to {@link LargeRequests}. */
   static final int MAX_DATAGRAM_BYTES = 2048;
 
-  static final int BATCH_SLOTS = 256;
+  static final int BATCH_SLOTS = Integer.getInteger("trial.slots", 256);
+
+  /** So many are parsed, fetched and answered together. They stay in the nearest cache. */
+  private static final int GROUP_SLOTS = Integer.getInteger("trial.group", 256);
 
   /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
   static final int MAX_WAITING_BATCHES = 6;
@@ -74,8 +77,8 @@ final class UdpWorker {
   private final DatagramBatch floors = new DatagramBatch(FLOOR_SLOTS, MAX_FLOOR_BYTES);
   private final byte[] message = new byte[MAX_DATAGRAM_BYTES];
   private final Query[] queries =
-      Stream.generate(Query::new).limit(BATCH_SLOTS).toArray(Query[]::new);
-  private final int[] slots = new int[BATCH_SLOTS];
+      Stream.generate(Query::new).limit(GROUP_SLOTS).toArray(Query[]::new);
+  private final int[] slots = new int[GROUP_SLOTS];
 
   /** Joins a crew, and works until the port is closed. */
   UdpWorker(
@@ -165,8 +168,11 @@ final class UdpWorker {
   private void finish(Taken taken, @Nullable View view, boolean behind) {
     DatagramBatch batch = taken.batch();
     try {
-      int lookups = sort(batch);
-      answer(batch, view, behind && answerer.fence.mayPass() ? handOver(batch, lookups) : lookups);
+      boolean passing = behind && answerer.fence.mayPass();
+      for (int from = 0; from < batch.size(); from += GROUP_SLOTS) {
+        int lookups = sort(batch, from, Math.min(batch.size(), from + GROUP_SLOTS));
+        answer(batch, view, passing ? handOver(batch, lookups) : lookups);
+      }
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
@@ -179,11 +185,12 @@ final class UdpWorker {
     answerer.counters().add(Counters.Event.BATCH, 1);
   }
 
-  /** Parses a batch, deals with all but its lookups, and returns how many of those there are. */
+  /** Parses some slots, deals with all but the lookups, and returns how many of those there are. */
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
-  private int sort(DatagramBatch batch) {
+  private int sort(DatagramBatch batch, int from, int to) {
     int lookups = 0;
-    for (int slot = 0; slot < batch.size(); slot++) {
+    if (GROUP_SLOTS < 256) batch.fetch(from, to);
+    for (int slot = from; slot < to; slot++) {
       int length = batch.read(slot, message);
       Query query = queries[lookups];
       Query.Kind kind = query.parse(message, 0, length, false);

@@ -11,7 +11,7 @@ final class WorkerPace {
   static final long MAX_GAP_NANOS = 4_000_000;
 
   /** A larger batch saves little, and might overflow a socket of Linux's usual size. */
-  static final int ENOUGH_QUERIES = 192;
+  static final int ENOUGH_QUERIES = UdpWorker.BATCH_SLOTS * 3 / 4;
 
   /** Shared among a batch's queries, so that a light load soon finds out whether it is steady. */
   private static final long PROBE_NANOS = 1_000_000;
@@ -53,7 +53,7 @@ final class WorkerPace {
     if (remainder) {
       return;
     }
-    if (queries == 1 || queries >= ENOUGH_QUERIES) {
+    if (queries == 1 || queries >= interisland.base.udp.Trial.slots * 3 / 4) {
       gapNanos -= gapNanos / 4;
     } else if (span > 2 * MAX_GAP_NANOS || quietNanos > Math.min(span / 2, LULL * span / queries)) {
       gapNanos /= 2;

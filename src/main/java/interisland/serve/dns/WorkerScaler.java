@@ -20,7 +20,7 @@ final class WorkerScaler {
 
   /** Hears of each batch that a worker takes. */
   void took(int queries, long now) {
-    if (queries >= WorkerPace.ENOUGH_QUERIES) {
+    if (queries >= 192) {
       neededUntil = now + LINGER_NANOS;
       threads.forEach(LockSupport::unpark);
     }
