@@ -165,9 +165,11 @@ public final class GatewayProcess {
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
               });
+      PriorityWatch priorities = new PriorityWatch(dns);
       while (true) {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
+        priorities.poll();
         watch.poll();
         neighbours.poll();
         health.poll();

@@ -40,7 +40,7 @@ public final class CollectorThreads {
     threadsNamed("C1 Compiler").forEach(ThreadPriority.WRITES::grant);
   }
 
-  private static List<Integer> threadsNamed(String prefix) throws IOException {
+  static List<Integer> threadsNamed(String prefix) throws IOException {
     List<Integer> found = new ArrayList<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {

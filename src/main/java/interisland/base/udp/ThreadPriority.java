@@ -22,7 +22,12 @@ public enum ThreadPriority {
   WRITES(-Integer.getInteger("trial.writes", 5), 1_000_000),
 
   /** It applies backlogs. */
-  STATE(-Integer.getInteger("trial.state", 5), 1_000_000);
+  STATE(-Integer.getInteger("trial.state", 5), 1_000_000),
+
+  ORDINARY(0, 0),
+
+  /** It gets little more than the time that would be idle. */
+  DEFERRED(10, 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
 
@@ -55,6 +60,13 @@ public enum ThreadPriority {
   void grant(int thread) {
     if (!set(thread, nice)) {
       set(thread, 0);
+    }
+  }
+
+  /** As {@link #grant}, but only in a process that may raise priorities. */
+  void grantIfReversible(int thread) {
+    if (set(thread, -1)) {
+      set(thread, nice);
     }
   }
 

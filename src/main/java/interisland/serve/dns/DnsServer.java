@@ -16,12 +16,14 @@ public final class DnsServer implements AutoCloseable {
   private final SharedPort udp;
   private final Thread largeRequests;
   private final WorkerScaler crew = new WorkerScaler(System.nanoTime());
+  private final PressureGauge gauge;
   private XdpPort xdp = XdpPort.none();
 
   private DnsServer(
       TcpListener listener, InetAddress address, int workers, RequestDispatcher dispatcher)
       throws IOException {
     this.listener = listener;
+    this.gauge = new PressureGauge(workers, System.nanoTime());
     this.address = new InetSocketAddress(address, listener.port());
     try {
       this.udp = SharedPort.bind(this.address, workers, UdpWorker.MAX_DATAGRAM_BYTES);
@@ -68,7 +70,7 @@ public final class DnsServer implements AutoCloseable {
       }
       Shedding shedding = new Shedding(server.udp.socket());
       while (server.crew.threads.size() < workers) {
-        var _ = new UdpWorker(server.udp, server.xdp, server.crew, shedding, answerer, port);
+        var _ = new UdpWorker(server.udp, server.xdp, server.crew, shedding, server.gauge, answerer, port);
       }
     } catch (IOException e) {
       server.close();
@@ -79,6 +81,11 @@ public final class DnsServer implements AutoCloseable {
 
   public InetSocketAddress address() {
     return address;
+  }
+
+  /** The pressure on the UDP workers since the last call. */
+  public Pressure readPressure() {
+    return gauge.read(System.nanoTime());
   }
 
   @Override

@@ -72,6 +72,7 @@ final class UdpWorker {
   private long admittedAt = System.nanoTime();
 
   private final Shedding shedding;
+  private final PressureGauge gauge;
   private final WorkerScaler crew;
   private final WorkerPace pace = new WorkerPace(System.nanoTime());
 
@@ -87,6 +88,7 @@ final class UdpWorker {
       XdpPort xdp,
       WorkerScaler crew,
       Shedding shedding,
+      PressureGauge gauge,
       RequestDispatcher answerer,
       FencePort fencePort)
       throws IOException {
@@ -94,6 +96,7 @@ final class UdpWorker {
     this.place = crew.threads.size();
     this.crew = crew;
     this.shedding = shedding;
+    this.gauge = gauge;
     this.answerer = answerer;
     this.socket = port.socket();
     this.probeSocket = fencePort.openProbeSocket();
@@ -168,6 +171,7 @@ final class UdpWorker {
 
   private void finish(Taken taken, @Nullable View view, boolean behind) {
     DatagramBatch batch = taken.batch();
+    long began = System.nanoTime();
     try {
       boolean passing = behind && answerer.fence.mayPass();
       for (int from = 0; from < batch.size(); from += GROUP_SLOTS) {
@@ -181,6 +185,7 @@ final class UdpWorker {
     answerer.counters().lookups.add(waited, batch.size());
     shedding.answered(waited);
     intake.sendReplies(batch);
+    gauge.answered(System.nanoTime() - began, shedding.isQueueShort());
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
