@@ -47,7 +47,11 @@ final class EntryRedoer {
       int key = starts[i] + 1;
       int nameEnd = key + (bytes[starts[i]] & 0xff) + table.apex().length();
       table.seek(bytes, key, nameEnd, hashes[i], node);
-      System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
+      if (Patch.isAt(bytes, starts[i])) {
+        Patch.apply(bytes, starts[i], sizes[i], node);
+      } else {
+        System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
+      }
       node.parse();
       if (!overwrites || !writer.overwrite(hashes[i], node)) {
         writer.write(hashes[i], node);

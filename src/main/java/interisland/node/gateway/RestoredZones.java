@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
-import interisland.cluster.state.ZoneAudit;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.node.gateway.Restoration.Renewed;
@@ -13,11 +12,10 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
-import interisland.zone.ZoneBuilder;
-import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +29,7 @@ final class RestoredZones {
   /** Refuses an operator's serial for a zone that the island does not number. */
   static void check(IslandState state, Map<Name, Integer> chosen) {
     Set<Name> unknown = new TreeSet<>(chosen.keySet());
-    for (Zone zone : whole(state)) {
+    for (Zone zone : chosen.isEmpty() ? List.<Zone>of() : whole(state)) {
       if (unknown.remove(zone.apex()) && !SerialGuard.isNumberedBy(state.island(), zone)) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
@@ -51,7 +49,7 @@ final class RestoredZones {
     IslandState state = made.state();
     Leaps leaps = new Leaps(state, made.ledger());
     OwnSerials serials = new OwnSerials(state, made.ledger());
-    leaps.restore(leap);
+    long now = leaps.restore(leap);
     List<Renewed> renewed =
         whole(state).stream()
             .map(
@@ -59,7 +57,7 @@ final class RestoredZones {
                   Integer given = chosen.get(zone.apex());
                   // An outdated zone is never served, and must stay the version that a deed names.
                   boolean frozen = given == null && made.suffixes().isOutdated(zone.apex());
-                  int next = frozen ? serial(zone) : leaps.renew(zone, given);
+                  int next = frozen ? serial(zone) : leaps.renew(zone, given, now);
                   // A primary must confirm the zone that follows it, and a signer sign it anew.
                   boolean waits =
                       !SerialGuard.isNumberedBy(state.island(), zone)
@@ -68,10 +66,10 @@ final class RestoredZones {
                   return new Renewed(zone.apex(), serial(zone), next);
                 })
             .toList();
-    made.outside().renumber(zone -> leaps.renew(zone, null));
+    made.outside().renumber(zone -> leaps.renew(zone, null, now));
     Zone overrides = Overrides.zone(state.zones().snapshot());
     if (overrides != null) {
-      Overrides.advance(state.zones(), leaps.renew(overrides, null));
+      Overrides.advance(state.zones(), leaps.renew(overrides, null, now));
     }
     return renewed;
   }
@@ -82,24 +80,22 @@ final class RestoredZones {
    */
   private static void beginHistory(Island made, Zone zone, int serial, ZoneInfo info) {
     long epoch = made.state().epoch();
-    Zone built = withSerial(zone, serial);
-    if (ZoneAudit.fits(zone)) {
-      made.ledger().create(built, info, epoch);
-    } else {
-      byte[] digest = zone.head().digest();
-      made.ledger()
-          .install(new Ledger.Copy(built, digest), info, new Head(epoch, 0, new byte[0], digest));
+    Ledger.Copy held = Ledger.Copy.of(zone);
+    Ledger.Copy renewed = held.withSerial(serial);
+    boolean sound = Arrays.equals(held.digest(), zone.head().digest());
+    byte[] digest = sound ? renewed.digest() : zone.head().digest();
+    made.ledger()
+        .install(
+            new Ledger.Copy(renewed.built(), digest),
+            info,
+            new Head(epoch, 0, new byte[0], digest));
+    if (!sound) {
       made.state().zones().setUnsound(zone.apex(), true);
     }
   }
 
   static Zone withSerial(Zone zone, int serial) {
-    ZoneEditor.Builder builder = new ZoneBuilder(zone.apex());
-    builder.add(Serials.with(requireNonNull(zone.soa()), serial));
-    for (Name owner : zone.names()) {
-      zone.at(owner).forEach(builder::add);
-    }
-    return builder.finish();
+    return zone.withSoa(Serials.with(requireNonNull(zone.soa()), serial));
   }
 
   /** The island's own whole zones, in order. */
