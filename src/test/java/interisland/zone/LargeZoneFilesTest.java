@@ -8,6 +8,7 @@ import interisland.base.store.Folders;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -59,6 +60,25 @@ class LargeZoneFilesTest {
     Folders.delete(second);
     assertHolds(third, 1);
     assertThat(load(third).snapshot().confirmedAt("earth")).isEqualTo(77);
+  }
+
+  @Test
+  void aSaveKeepsNoMemoryOnceItHasRun() throws InterruptedException {
+    Shard shard = ((TableZone) tables.snapshot().get(APEX)).table().layout().shard(LAST.hash());
+    shard.retain();
+    Runnable save = tables.save(files.resolve("zones"));
+    tables.remove(APEX);
+    assertThat(tables.snapshot().get(APEX)).isNull();
+    System.gc();
+    save.run();
+    for (int tries = 0; tries < 1000 && shard.isShared(); tries++) {
+      System.gc();
+      Thread.sleep(20);
+    }
+    assertThat(shard.isShared()).isFalse();
+    Reference.reachabilityFence(save);
+    shard.release();
+    assertHolds(files, 1);
   }
 
   @Test

@@ -5,6 +5,9 @@ final class PressureGauge {
   /** The load is heavy once the workers spend this much of their time on answering. */
   private static final int HEAVY_PERCENT = 30;
 
+  /** Clients that wait for their replies can fill the workers' time with nothing being shed. */
+  private static final int SATURATED_PERCENT = 80;
+
   private final int workers;
   private long readAt;
   private long busyNanos;
@@ -23,14 +26,14 @@ final class PressureGauge {
 
   /** The pressure since the last call. */
   synchronized Pressure read(long now) {
-    boolean heavy = 100 * busyNanos > HEAVY_PERCENT * (now - readAt) * workers;
+    long percent = 100 * busyNanos / Math.max(1, (now - readAt) * workers);
     boolean mostlyShedding = 2 * sheddingNanos > busyNanos;
     readAt = now;
     busyNanos = 0;
     sheddingNanos = 0;
-    if (!heavy) {
+    if (percent < HEAVY_PERCENT) {
       return Pressure.LIGHT;
     }
-    return mostlyShedding ? Pressure.OVERLOAD : Pressure.HEAVY;
+    return mostlyShedding || percent >= SATURATED_PERCENT ? Pressure.OVERLOAD : Pressure.HEAVY;
   }
 }
