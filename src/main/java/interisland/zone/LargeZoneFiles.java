@@ -29,19 +29,19 @@ final class LargeZoneFiles {
   private LargeZoneFiles() {}
 
   /** Writes or links the files, and names them after the zone's description. */
-  static void save(NameTable table, ByteWriter description, Path main, @Nullable Path previous)
+  static void save(HeldShards table, ByteWriter description, Path main, @Nullable Path previous)
       throws IOException {
-    List<Shard> shards = table.layout().shards();
+    List<Shard> shards = table.shards;
     Base base =
         shards.stream()
             .map(shard -> shard.base)
             .filter(Objects::nonNull)
             .max(Comparator.comparingLong(Base::version))
             .orElse(null);
-    if (base != null && base.version() <= table.version()) {
+    if (base != null && base.version() <= table.version) {
       List<Shard> repacked = shards.stream().filter(shard -> !base.equals(shard.base)).toList();
       long[] bytes = {repacked.stream().mapToLong(Shard::capacity).sum()};
-      long limit = table.bytes() / DELTA_DIVISOR;
+      long limit = shards.stream().mapToLong(Shard::capacity).sum() / DELTA_DIVISOR;
       if (bytes[0] <= limit) {
         shards.forEach(
             shard -> table.forEachSince(base, shard, entry -> bytes[0] += entry.recordsTo()));
@@ -55,12 +55,8 @@ final class LargeZoneFiles {
       }
     }
     OwnFile file =
-        OwnFile.write(
-            main,
-            shards.size(),
-            description.toBytes(),
-            out -> SavedZones.writeShards(table, shards, out));
-    Base written = new Base(file, table.version());
+        OwnFile.write(main, shards.size(), description.toBytes(), table::writeAndRelease);
+    Base written = new Base(file, table.version);
     shards.forEach(shard -> shard.base = written);
     file.describe(description);
   }
@@ -109,16 +105,16 @@ final class LargeZoneFiles {
   }
 
   private static OwnFile saveDelta(
-      NameTable table, Base base, List<Shard> repacked, byte[] description, Path main)
+      HeldShards table, Base base, List<Shard> repacked, byte[] description, Path main)
       throws IOException {
     return OwnFile.write(
         main,
         repacked.size(),
         description,
         out -> {
-          SavedZones.writeShards(table, repacked, out);
+          table.write(repacked, out);
           ByteWriter entries = new ByteWriter();
-          for (Shard shard : table.layout().shards()) {
+          for (Shard shard : table.shards) {
             table.forEachSince(
                 base, shard, entry -> entries.sized(entry.bytes(), 0, entry.recordsTo()));
             if (entries.size() >= FRAME_BYTES) {

@@ -1,9 +1,7 @@
 package interisland.zone;
 
 import interisland.dns.Name;
-import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -94,34 +92,9 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     }
   }
 
-  /** The entries, deleted ones too, that a shard has gained since a base that holds it. */
-  void forEachSince(LargeZoneFiles.Base base, Shard shard, Consumer<Node> visitor) {
-    try {
-      if (base.equals(shard.base)) {
-        shard.forEachBetween(base.version(), version, visitor);
-      }
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
-  }
-
   /** A compact image of each shard, made as it is asked for. */
   Stream<ShardImage> images() {
     return layout.shards().stream().map(this::image);
-  }
-
-  /**
-   * A shard's block as a checkpoint holds it. It may lie in the scratch, which has its capacity.
-   */
-  ByteBuffer block(Shard shard, MemorySegment scratch) {
-    try {
-      int length = shard.save(scratch.address(), version);
-      return length > 0
-          ? scratch.asSlice(0, length).asByteBuffer()
-          : ByteBuffer.wrap(image(shard).pack(ShardImage.Room.SERVING, 0, false));
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
   }
 
   ShardImage image(Shard shard) {

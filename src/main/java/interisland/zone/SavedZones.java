@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,31 +33,49 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   record Loaded(Description description, Contents contents, @Nullable OwnFile savedAs) {}
 
-  static void write(TableZones zones, Path file, @Nullable Path previous) {
+  private record Large(ByteWriter description, HeldShards table) {}
+
+  /** What is to be written. It keeps no snapshot of a large zone. */
+  private record Unsaved(ByteWriter top, List<TableZone> small, List<Large> large) {
+    static Unsaved take(Supplier<TableZones> source) {
+      TableZones zones = source.get();
+      List<TableZone> small = new ArrayList<>();
+      List<Large> large = new ArrayList<>();
+      for (TableZone zone : zones.zones()) {
+        if (isLarge(zone)) {
+          large.add(new Large(describe(zone), new HeldShards(zone.table())));
+        } else {
+          small.add(zone);
+        }
+      }
+      return new Unsaved(Origins.of(zones).write(new ByteWriter()), small, large);
+    }
+  }
+
+  /** The source is asked once, and should then let go of its snapshot. */
+  static void write(Supplier<TableZones> source, Path file, @Nullable Path previous) {
+    Unsaved zones = Unsaved.take(source);
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
         ZoneFrames.Writer out = new ZoneFrames.Writer(channel, ZoneFrames.VERSION, _ -> {})) {
-      List<TableZone> all = zones.zones();
-      ByteWriter top = Origins.of(zones).write(new ByteWriter());
-      List<TableZone> small = all.stream().filter(zone -> !isLarge(zone)).toList();
-      if (small.size() >= OWN_FILE_ZONES) {
-        all = all.stream().filter(SavedZones::isLarge).toList();
-        saveTogether(small, file, previous).describe(top.varint(all.size()));
-      } else {
-        top.varint(all.size());
+      boolean apart = zones.small().size() >= OWN_FILE_ZONES;
+      List<TableZone> inside = apart ? List.of() : zones.small();
+      ByteWriter top = zones.top().varint(inside.size() + zones.large().size());
+      if (apart) {
+        saveTogether(zones.small(), file, previous).describe(top);
       }
       out.write(top.toBytes());
-      for (TableZone zone : all) {
-        if (isLarge(zone)) {
-          ByteWriter description = describe(zone);
-          LargeZoneFiles.save(zone.table(), description, file, previous);
-          out.write(description.toBytes());
-        } else {
-          writeSmall(zone, out);
-        }
+      for (Large zone : zones.large()) {
+        LargeZoneFiles.save(zone.table(), zone.description(), file, previous);
+        out.write(zone.description().toBytes());
+      }
+      for (TableZone zone : inside) {
+        writeSmall(zone, out);
       }
       out.sync();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      zones.large().forEach(zone -> zone.table().close());
     }
   }
 
@@ -88,16 +107,9 @@ record SavedZones(Origins origins, List<Loaded> zones) {
   }
 
   private static void writeSmall(TableZone zone, ZoneFrames.Writer out) throws IOException {
-    NameTable table = zone.table();
-    List<Shard> shards = table.layout().shards();
-    out.write(describe(zone).varint(shards.size()).toBytes());
-    writeShards(table, shards, out);
-  }
-
-  static void writeShards(NameTable table, List<Shard> shards, ZoneFrames.Writer out)
-      throws IOException {
-    for (Shard shard : shards) {
-      out.write(table.block(shard, out.scratch(shard.capacity())));
+    try (HeldShards table = new HeldShards(zone.table())) {
+      out.write(describe(zone).varint(table.shards.size()).toBytes());
+      table.writeAndRelease(out);
     }
   }
 

@@ -111,7 +111,7 @@ public interface ZoneEditor {
 
   /**
    * Captures the present state quickly. The task, on any thread, writes it durably to a new file,
-   * and large zones to files beside it.
+   * and large zones to files beside it. It can be run once.
    *
    * @param previous the folder of an earlier save, to which large zones are linked, with a delta if
    *     they have changed

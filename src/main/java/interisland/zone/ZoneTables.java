@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -266,8 +267,8 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public Runnable save(Path file, @Nullable Path previous) {
-    TableZones saved = freeze();
-    return () -> SavedZones.write(saved, file, previous);
+    List<TableZones> unsaved = new ArrayList<>(List.of(freeze()));
+    return () -> SavedZones.write(unsaved::removeFirst, file, previous);
   }
 
   /** Throws if the bytes of a file that {@link #save} wrote are damaged. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -59,6 +60,25 @@ class LargeZoneFilesTest {
     Folders.delete(second);
     assertHolds(third, 1);
     assertThat(load(third).snapshot().confirmedAt("earth")).isEqualTo(77);
+  }
+
+  @Test
+  void aSaveKeepsNoMemoryOnceItHasRun() throws InterruptedException {
+    Shard shard = ((TableZone) tables.snapshot().get(APEX)).table().layout().shard(LAST.hash());
+    shard.retain();
+    Runnable save = tables.save(files.resolve("zones"));
+    tables.remove(APEX);
+    assertThat(tables.snapshot().get(APEX)).isNull();
+    System.gc();
+    save.run();
+    for (int tries = 0; tries < 1000 && shard.isShared(); tries++) {
+      System.gc();
+      Thread.sleep(20);
+    }
+    assertThat(shard.isShared()).isFalse();
+    assertThatThrownBy(save::run).isInstanceOf(NoSuchElementException.class);
+    shard.release();
+    assertHolds(files, 1);
   }
 
   @Test

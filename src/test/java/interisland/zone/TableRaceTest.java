@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class TableRaceTest {
   private static final List<Name> NAMES =
       IntStream.range(0, 20_000).mapToObj(i -> Name.of(i + "." + i / 3 + ".earth.")).toList();
 
-  private record Shown(Zone zone, Runnable save) {}
+  private record Shown(Zone zone, FutureTask<Void> save) {}
 
   private final ZoneTables tables = new ZoneTables();
   private volatile Shown shown;
@@ -41,7 +42,9 @@ class TableRaceTest {
     var saver =
         meanwhile(
             now -> {
+              // Each version is saved once, however often it is met.
               now.save.run();
+              var _ = now.save.resultNow();
               ZoneTables loaded = new ZoneTables();
               loaded.load(file);
               assertWhole(loaded.snapshot().get(APEX));
@@ -61,7 +64,7 @@ class TableRaceTest {
 
   private void commit(int version, Path file) {
     tables.commit(revise(version, NAMES.size()), SOA, head(version));
-    shown = new Shown(tables.snapshot().get(APEX), tables.save(file));
+    shown = new Shown(tables.snapshot().get(APEX), new FutureTask<>(tables.save(file), null));
   }
 
   private Revision revise(int version, int names) {
