@@ -2,7 +2,6 @@ package interisland.node;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.store.ScratchStore;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -20,10 +19,7 @@ import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import interisland.zone.journal.StoredLedger;
-import interisland.zone.lookup.Query;
-import interisland.zone.lookup.Responder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.xbill.DNS.DClass;
 import org.xbill.DNS.Type;
 
 /**
@@ -45,11 +40,11 @@ final class MockBacklog {
   private static final int LARGEST_NAME_BYTES = 600;
   private static final int SEGMENTS = 8;
   private static final int TRANSACTIONS_A_SEGMENT = 500;
-  private static final int LOOKUPS_A_BATCH = 200;
   private static final int BATCHES_A_SEGMENT = 6;
   private static final long STALE_AFTER_MS = 1000;
-  private static final int RECURSION_DESIRED = 0x0100;
-  private static final int[] ASKED_TYPES = {Type.A, Type.A, Type.AAAA, Type.TXT, Type.MX};
+
+  /** An empty partial replica, in which lookups miss. */
+  private static final Name ON_DEMAND = Name.of("on-demand.invalid.");
 
   /** A name may swap one of these for any other of its type, and still keep a zone's rules. */
   private static final Set<Integer> SWAPPED_TYPES =
@@ -58,8 +53,7 @@ final class MockBacklog {
   private final SplittableRandom random = new SplittableRandom(0);
   private final ZoneTables tables = new ZoneTables();
   private final Ledger ledger = new StoredLedger(new ScratchStore(), tables);
-  private final Responder responder = new Responder();
-  private final Query[] batch = new Query[LOOKUPS_A_BATCH];
+  final MockLookups lookups = new MockLookups(random);
   private final Map<Integer, List<Rr>> byType = new HashMap<>();
   private final List<byte[]> segments = new ArrayList<>();
   private final List<Name> names;
@@ -83,8 +77,8 @@ final class MockBacklog {
       }
     }
     sample = builder.finish();
-    Arrays.setAll(batch, _ -> new Query());
     tables.setClaims(List.of(new Claim(apex, origin, true)));
+    tables.installPartial(ON_DEMAND, info(0), sample.head());
     startAgain();
     Series series = new Series();
     while (!names.isEmpty() && segments.size() < SEGMENTS && series.isOpen()) {
@@ -105,7 +99,10 @@ final class MockBacklog {
       tables.setInfo(apex, info(0));
       var _ = tables.takeChanges();
       for (int i = 0; i < BATCHES_A_SEGMENT; i++) {
-        lookUp(i == 0 ? before : tables.snapshot());
+        lookups.answer(
+            i == 0 ? before : tables.snapshot(),
+            this::askedName,
+            random.nextLong(2 * STALE_AFTER_MS));
       }
     }
     return head();
@@ -181,20 +178,13 @@ final class MockBacklog {
     }
   }
 
-  private void lookUp(Zones zones) {
-    ByteWriter message = new ByteWriter();
-    for (Query query : batch) {
-      message.clear();
-      message.u16(0).u16(RECURSION_DESIRED).u16(1).u16(0).u32(0);
-      message.raw((random.nextInt(10) == 0 ? newName() : any(names)).wire());
-      message.u16(ASKED_TYPES[random.nextInt(ASKED_TYPES.length)]).u16(DClass.IN);
-      var _ = query.parse(message.array(), 0, message.size(), false);
-    }
-    long now = random.nextLong(2 * STALE_AFTER_MS);
-    responder.warm(zones, batch, batch.length);
-    for (Query query : batch) {
-      var _ = responder.respond(zones, query, now);
-    }
+  private Name askedName() {
+    return switch (random.nextInt(50)) {
+      case 0 -> apex;
+      case 1 -> random.nextBoolean() ? ON_DEMAND : ON_DEMAND.parent();
+      case 2, 3, 4, 5 -> newName();
+      default -> any(names);
+    };
   }
 
   /** A held name with another letter at its start, and so of a length that is allowed. */

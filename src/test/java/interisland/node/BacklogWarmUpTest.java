@@ -10,6 +10,7 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Responder.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -72,6 +73,14 @@ class BacklogWarmUpTest {
     Head first = backlog.drain();
     assertThat(first.sequence()).isGreaterThanOrEqualTo(4000);
     assertThat(backlog.drain()).isEqualTo(first);
+  }
+
+  @Test
+  void theMockLookupsEndInEveryUsualWay() {
+    MockBacklog backlog = new MockBacklog(zone("$GENERATE 1-200 h$ A 10.0.0.$"));
+    var _ = backlog.drain();
+    assertThat(backlog.lookups.outcomes)
+        .contains(Outcome.ANSWERED, Outcome.STALE, Outcome.MISS, Outcome.REFUSED);
   }
 
   @Test

@@ -1,0 +1,69 @@
+package interisland.node;
+
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.replication.partial.Usage;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Query;
+import interisland.zone.lookup.Responder;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.ExtendedFlags;
+import org.xbill.DNS.Type;
+
+/**
+ * The lookups of a {@link MockBacklog}. They have the usual forms that stubs, resolvers and
+ * monitors send, because the first query of a new form makes the JVM throw the compiled lookup path
+ * away. One thread owns it.
+ */
+final class MockLookups {
+  private static final int BATCH = 200;
+  private static final int RECURSION_DESIRED = 0x0100;
+  private static final int[] USUAL_TYPES = {Type.A, Type.A, Type.AAAA, Type.TXT, Type.MX};
+  private static final int[] RARE_TYPES = {Type.SOA, Type.SOA, Type.NS, Type.SRV, Type.ANY};
+
+  /** What has come of the lookups so far. */
+  final Set<Responder.Outcome> outcomes = EnumSet.noneOf(Responder.Outcome.class);
+
+  private final RandomGenerator random;
+  private final Responder responder = new Responder(new Usage());
+  private final Query[] batch = Stream.generate(Query::new).limit(BATCH).toArray(Query[]::new);
+  private final ByteWriter message = new ByteWriter();
+
+  MockLookups(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Answers one batch. */
+  void answer(Zones zones, Supplier<Name> names, long now) {
+    for (Query query : batch) {
+      write(names.get());
+      var _ = query.parse(message.array(), 0, message.size(), rarely());
+    }
+    responder.warm(zones, batch, batch.length);
+    for (Query query : batch) {
+      outcomes.add(responder.respond(zones, query, now));
+    }
+  }
+
+  private void write(Name name) {
+    boolean edns = random.nextBoolean();
+    int[] types = rarely() ? RARE_TYPES : USUAL_TYPES;
+    message.clear();
+    message.u16(0).u16(rarely() ? 0 : RECURSION_DESIRED).u16(1).u32(0).u16(edns ? 1 : 0);
+    message.raw(name.wire());
+    message.u16(types[random.nextInt(types.length)]).u16(DClass.IN);
+    if (edns) {
+      message.raw(Name.ROOT.wire());
+      message.u16(Type.OPT).u16(Query.MAX_UDP_BYTES).u32(rarely() ? ExtendedFlags.DO : 0).u16(0);
+    }
+  }
+
+  private boolean rarely() {
+    return random.nextInt(10) == 0;
+  }
+}
