@@ -208,7 +208,7 @@ public enum AlarmKind {
   UNTRUSTED_FOLDER(
       "A gateway's folder is empty, damaged or old",
       "It mends itself if a majority is running. Otherwise `vouch` for a folder that was"
-          + " only moved, or `salvage`"),
+          + " only moved, `salvage` a damaged one, or `restore` a backup"),
   WITHHELD(
       "This island was restored, and some of an origin's zones have not been confirmed" + " since",
       "Wait, or order `serve-stale`"),

@@ -12,7 +12,7 @@ public enum NodeAlarm {
       AlarmKind.DISK_NEARLY_FULL, "it has %s MiB free, and refuses updates and new tickets"),
   UNTRUSTED_FOLDER(
       AlarmKind.UNTRUSTED_FOLDER,
-      "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, stop it and run `interisland vouch CONFIG` if the folder was only moved, or `interisland salvage CONFIG` if it is damaged"),
+      "its data folder %s; it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, stop it and run `interisland vouch CONFIG` if the folder was only moved, or `interisland salvage CONFIG` if it is damaged. If it is lost, restore a backup"),
   DAMAGED_JOURNAL(
       AlarmKind.UNTRUSTED_FOLDER,
       "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),
