@@ -29,6 +29,8 @@ public enum FeedTable {
   LINEAGES(42),
   PRELUDES(50),
   UNSTAMPED_VERSIONS(51),
+  DEEDS(70),
+  LISTED_DEEDS(71),
   LESSONS(Keyspace.FILED + 12);
 
   private final int code;
