@@ -8,6 +8,8 @@ and answering 115 µs and 3,300 bytes with a million open. The targets were 25 �
 A profile of two survivors at 4,500 misses a second gave, in µs a miss: the journals' rounds 42, `state` 28, and compactions and flushes 16. Forecasts were 7.8 of the rounds.
 Answering took 76 µs of `state`. A seek for the name's waiters was 28 of that, and two reads of its request 17.
 
+[Later work](life-of-a-miss.md) changed the sizes given here, and mended the memory and the cost of a zone's change.
+
 ## Two designs
 
 Both began with [shared forecasts](#what-each-change-gained) (`e85ad284`).
