@@ -208,7 +208,7 @@ final class ReplyReader {
       Zone zone = zones.get(section.apex());
       if (!Leftovers.speaksFor(origin, zones, section.apex())
           || section.apex().equals(Overrides.APEX)) {
-        disown(origin, section, reply.late() > 0);
+        disown(origin, section, reply);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());
         if (zone == null || !zone.whole()) {
@@ -261,12 +261,8 @@ final class ReplyReader {
     }
   }
 
-  /**
-   * The zone is not that island's here: it has moved away, or the two disagree on whose it is.
-   *
-   * @param answeredLate whether it has written a late reply, which may still be on its way
-   */
-  private void disown(Origin origin, ReplySection section, boolean answeredLate) {
+  /** The zone is not that island's here: it has moved away, or the two disagree on whose it is. */
+  private void disown(Origin origin, ReplySection section, Reply reply) {
     leftovers.end(origin, section.apex());
     boolean denied = false;
     for (Item item : section.items()) {
@@ -283,8 +279,10 @@ final class ReplyReader {
     // An island that has answered us before may only be telling of a zone that it used to have.
     // So may one that has kept a zone below, since a reply for its apex speaks of both. A section
     // with no records goes to any island that has asked, or has held the zone whole.
+    // A late reply may still be on its way, and a deed may have overtaken the very first.
     if (denied
-        || (!answeredLate
+        || (reply.late() == 0
+            && !lists.mayPrecedeDeed(section.apex(), reply.time())
             && origin.backlog.answered() == 0
             && section.items().stream().anyMatch(item -> item.verdict() != null)
             && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
