@@ -18,6 +18,29 @@ The link does not idle at the start, since messages are written 4 s ahead of a c
 
 Loss added 13 s. Repair took 3.3 s for what was lost, and about as much again for the code's excess and the relay's hop. Then the whole backlog was applied, which takes 6 s.
 
+## On real processes
+
+`bench/worst-day --seed 6217 --rate 2000 --load-only`, a seed that had no part in the work. The build before is the same tree with these changes reverted. The builds ran in turn, with the whole lab on four cores of a crowded machine.
+The load generator fell behind in all runs but one, so they show nothing about lookups. No answer was wrong.
+
+| | before | now |
+|---|---|---|
+| MB on Earth's link | 13.48 | 11.75 |
+| seconds, at no loss | 56.8, 56.6 | 49.8, 49.4 |
+| an edit there, µs | 1.59, 1.68 | 1.99, 1.64 |
+| disk for an edit there, bytes | 195, 197 | 196, 198 |
+| peak MiB there | 488, 487 | 571, 507 |
+| seconds, at 5% in bursts of 50 | 79.6, 73.4 | 61.4, 63.3, 64.8 |
+
+In the slowest lossy run the link was done after 55 s, and the state threads then waited for a core 45% of the time. That run also missed the lookups' p99.
+
+Three more runs gave no time. One of each build broke off when the machine's load passed 200; in both, an island's log stood still. The third stalled at 94% under loss, which was the benchmark's fault.
+It skipped the clock 4 s after Earth's last packet, and so ended the repair, which now needs 5 s to reach the backlog's end. It waits 15 s more now.
+
+`ApplyBenchmark` times the state thread's work alone, from a cold JVM, on 1.5 million edits of seed 777. In five runs each, in turn, it took 2.40 to 2.71 s of CPU before and 2.71 to 3.16 now.
+The median segment went from 9.6 to 10.8 ms, which is about 0.2 µs an edit, and over twice what decoding alone had shown. The edits also come 14% faster.
+By arithmetic those two take 3% of a core from lookups during the drain. The highest rate was not measured.
+
 ## Repair from the start
 
 [Spare repair](spare-repair.md) covered the whole span, so nothing after the first loss could be applied until nearly all was repaired. Now the first repairs cover only the oldest packets, and each reaches a *stride* further.
