@@ -170,6 +170,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
 | [checking-the-core-and-its-tests](checking-the-core-and-its-tests.md) | records under faults, a second look at floors, addresses and ages, and fades that tested nothing |
+| [checking-returns-and-whole-zones](checking-returns-and-whole-zones.md) | records under faults, a second look at drafts, patches, compressed twins and restores, and three checks made strict again |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | rare failures of tests, and their causes |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
