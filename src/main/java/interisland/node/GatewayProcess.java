@@ -2,6 +2,7 @@ package interisland.node;
 
 import interisland.base.health.Alarms;
 import interisland.base.store.RocksDisk;
+import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
 import interisland.base.udp.CollectorThreads;
 import interisland.base.udp.ThreadPriority;
@@ -34,7 +35,6 @@ import java.security.SecureRandom;
 import java.security.Security;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -70,11 +70,7 @@ public final class GatewayProcess {
     FencePort fencePort = new FencePort(own.peer());
     UdpConvergenceLayer wire = UdpConvergenceLayer.open(config.link(), config.neighbours(), alarms);
     wire.capSpare(config.spareShare());
-    ThreadLoop linkLoop = urgentLoop("link");
-    ThreadLoop raftLoop = urgentLoop("raft");
-    ThreadLoop stateLoop = urgentLoop("state");
-    ThreadLoop fenceLoop = urgentLoop("fence");
-    ThreadLoop ticketLoop = urgentLoop("tickets");
+    Loop linkLoop = urgentLoop("link");
     var tcp = new TcpConvergenceLayer(wire, config.party().number(), linkLoop, alarms);
     Member self =
         own.members().stream()
@@ -91,8 +87,8 @@ public final class GatewayProcess {
             new Gateway.Identity(
                 config.party().name(), self, own.members(), own.islandSecret(), own.access()),
             new Environment(
-                raftLoop,
-                stateLoop,
+                urgentLoop("raft"),
+                urgentLoop("state"),
                 pool("checkpoint"),
                 disk,
                 lanes.forLog(),
@@ -100,12 +96,12 @@ public final class GatewayProcess {
                 config.clock(),
                 alarms),
             new Gateway.Ports(
-                fenceLoop,
+                urgentLoop("fence"),
                 fencePort,
                 linkLoop,
                 tcp,
                 urgentLoop("exchange"),
-                ticketLoop,
+                urgentLoop("tickets"),
                 lanes.forJournals(),
                 pool("background"),
                 Clock.systemUTC(),
@@ -171,15 +167,12 @@ public final class GatewayProcess {
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
               });
-      Resting resting =
-          new Resting(gateway, List.of(linkLoop, raftLoop, stateLoop, fenceLoop, ticketLoop));
       while (true) {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
         neighbours.poll();
         health.poll();
-        resting.poll();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -203,8 +196,8 @@ public final class GatewayProcess {
   }
 
   /** A node whose log waits behind the compiler falls behind, and then has lookups to pass on. */
-  private static ThreadLoop urgentLoop(String name) {
-    ThreadLoop loop = new ThreadLoop(name);
+  private static Loop urgentLoop(String name) {
+    Loop loop = new ThreadLoop(name);
     loop.execute(ThreadPriority.WRITES::claim);
     return loop;
   }

@@ -1,7 +1,5 @@
 package interisland.base.time;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,11 +20,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private static final long GRID_START = System.nanoTime();
 
   private static final long NEVER = Long.MAX_VALUE;
-
-  /** A loop that may rest does so once no other thread has given it a task for this long. */
-  private static final long REST_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private static final long RESTING_PAUSE_MS = 4000;
 
   /** Its time counts from the grid's start. Those due together run in the order set. */
   private record Timer(long due, long order, Runnable task) implements Comparable<Timer> {
@@ -49,12 +42,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final Queue<Timer> timers = new PriorityQueue<>();
   private long timersSet;
   private volatile long nextDue = NEVER;
-
-  /** The repeated tasks that wait for a rest to end. */
-  private final List<Runnable> resting = new ArrayList<>();
-
-  private volatile boolean mayRest;
-  private volatile long stirredAt;
 
   public ThreadLoop(String name) {
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::work);
@@ -97,46 +84,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
    */
   @Override
   public void soon(long pauseMs, Runnable task) {
-    if (mayRest && pauseMs < RESTING_PAUSE_MS) {
-      synchronized (resting) {
-        if (mayRest && sinceStart() - stirredAt > REST_AFTER_NANOS) {
-          if (resting.isEmpty()) {
-            setOnGrid(RESTING_PAUSE_MS, this::endRest);
-          }
-          resting.add(task);
-          return;
-        }
-      }
-    }
-    setOnGrid(pauseMs, task);
-  }
-
-  private void setOnGrid(long pauseMs, Runnable task) {
     long now = sinceStart();
     setTimer(now + untilGrid(now, TimeUnit.MILLISECONDS.toNanos(pauseMs)), task);
-  }
-
-  /**
-   * Lets repeated tasks run only every few seconds, while no other thread gives the loop work. Any
-   * thread may call.
-   */
-  public void allowRest(boolean allowed) {
-    if (allowed != mayRest) {
-      mayRest = allowed;
-      stir();
-    }
-  }
-
-  private void stir() {
-    stirredAt = sinceStart();
-    endRest();
-  }
-
-  private void endRest() {
-    synchronized (resting) {
-      resting.forEach(task -> schedule(0, task));
-      resting.clear();
-    }
   }
 
   /** The time until the multiple of the pause that is nearest to a whole pause from now. */
@@ -162,9 +111,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private void add(Runnable task, int mayRun) {
     if (closed) {
       return;
-    }
-    if (mayRest && !Thread.currentThread().equals(thread)) {
-      stir();
     }
     tasks.add(task);
     if (unfinished.getAndIncrement() > 0) {

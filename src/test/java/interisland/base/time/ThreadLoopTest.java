@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -34,23 +32,6 @@ class ThreadLoopTest {
     for (int caller = 0; caller < callers; caller++) {
       int own = caller;
       assertThat(ran.stream().filter(i -> i / each == own)).isSorted();
-    }
-  }
-
-  @Test
-  void aRepeatedTaskGoesOnWhileItsLoopRestsAndIsStirred() throws InterruptedException {
-    Semaphore runs = new Semaphore(0);
-    loop.repeat(10, runs::release);
-    loop.allowRest(true);
-    while (runs.tryAcquire(500, TimeUnit.MILLISECONDS)) {
-      runs.drainPermits();
-    }
-
-    runs.acquire();
-    // At a resting pace, these would outlast the test's time.
-    for (int i = 0; i < 20; i++) {
-      loop.execute(() -> {});
-      runs.acquire();
     }
   }
 
