@@ -4,3 +4,58 @@
 
 Does a headquarters of three gateways with four cores each meet its targets with 2,000 live sites? One machine cannot say. The sites need about 300 GB, and with a few hundred of them
 they take the cores from headquarters. The simulation has all the sites, but work takes no time in it, and it has no disks or sockets.
+
+## The runs
+
+Headquarters had three virtual machines of four cores. The sites ran as if on 512 MiB and one core, 110 to a machine of eight cores, where each took about 150 MB. One more machine had the links and the clients.
+From the second run on, one machine had only 21 sites. Sites that share cores all apply an update at the same moment, so only those 21 show what headquarters causes.
+
+| | 1 | 2 (`e4379b10`) | 3 (`877ef8dd`) | 4 (`877ef8dd`) |
+|---|---|---|---|---|
+| how it ended | stopped in the return | a sites' machine was lost in the burst | the clients' machine was lost after the kill | **whole** |
+| idle leader, % of a core | 29 | 18 | 25 | 23 |
+| it writes in an idle minute, MB | 94 | 35 | 30 | 36 |
+| and for 205 updates, MB | 1,230 | 372 | 524 | 450 |
+| an update is acknowledged, ms at p50 and p99 | 97, 279 | 35, 103 | 191, 641 | 65, 192 |
+| the last fast site has it, s | 3.7 | 3.7 | 3.9 | 3.4 |
+| the same among the 21 | | 1.2 | 3.6 | 1.3 |
+| a burst's edits | 20,000 | | 20,000 | 4,000 |
+| written for it, MB | 1,458 | | 588 | 123 |
+| the last site at 2 Mbit/s has it, s | 19 | | 62 | 7 |
+| the last miss from 9.6 kbit/s up after the kill, s | 2.7 | | | 5.6 |
+| acknowledged beside 1,714 silent sites, ms | 50, 93 | | | 23, 48 |
+
+The machines were shared. In the third run the leader's lost 58% of its time to its host, in the ten seconds that were sampled. The fourth's had lost 18% of the time that it wanted since it started.
+So the differences between runs 2 to 4 say little. The first run also timed a TLS handshake with each update. No change below was timed by itself, and the slower misses after the fourth run's kill were not traced.
+
+## What the first run showed
+
+| found | mend |
+|---|---|
+| Of the leader's 1.9 GB of writes, 1.3 were effects. Every flush wrote the feeds' settings, with all 2,000 deeds. | Deeds have rows of their own, written when they change. |
+| Each commit of a message to 64 sites asked all 2,000 for room. | It asks those 64. A site with no room is passed over for four turns. |
+| A stream of updates made a message to every site four times a second, and left the state loop no rest. | The pause grows with the sites, to a second at 2,000. In the simulation that makes the end of a burst 0.8 s later. |
+| Each site's acknowledgement or heartbeat took a log entry. | A gateway with over 16 neighbours gathers what no host waits for, for up to 0.5 s. Sites beat in groups. |
+| All that hold names on demand were visited ten times a second. | Those with nothing to do take turns. |
+
+A script that compares 12 sites with 72 counted 166 idle entries a minute at 72 before, and 25 after. It ran on 4 cores before and on 12 after, so the gain is overstated. A burst's writes grew 7.3 times with the sites before, and 2.8 and 3.0 times after.
+**The wrong guess** was that heartbeats in groups would do by themselves: on four cores the groups spread out, and there were 207 entries.
+
+**Not mended.** The first run had 172 sites ask one site at 2.4 kbit/s for a name. Their requests and repeats outrank its feed, and ten minutes after its return it still had none of its backlog. All other sites were current.
+The day now has each ask another site, and `--one-popular` gives the old case. The cure is for headquarters to answer from its whole replica.
+
+A burst's writes are 39 times those for 30 sites, and the target is three. Its body is stored once, but each site's flights, custody and stream rows are logged, and written again at each flush.
+Checking the sites' signed heartbeats is about a quarter of the idle state loop.
+
+## The simulation
+
+With [excerpts](directory-excerpts.md), 2,000 sites need 6.1 GB. The day took 13 minutes on seed 1 and 11 on seed 3, and all 31,832 answers were right in each.
+Under the serial collector the same heap crawled, and logged no more collections, so the simulation now uses the parallel one. A join's longest task went from 260 to 182 ms once it no longer searched all parties for each party.
+
+One machine started 350 real sites, and they answered their first misses. That run then broke off, as its script and its build named a metric differently, and was not repeated.
+
+## The federation
+
+`lab generate --islands 320 --speed 30 --dead 0` makes 1,004 processes. At 112 to a machine of eight cores they used all of it, Earth elected a leader every half minute, and the run was stopped.
+At 42 to a machine, with Earth on its own three, every answer and ticket was right. Of 19,140 arrivals, 11 took over 1.2 times the plan's earliest, the worst 41 mission minutes more.
+They were not traced. A delay of that size fits an update that just missed the end of a pass, as [in the simulation](shared-letters.md#the-end-of-a-pass).

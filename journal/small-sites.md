@@ -24,7 +24,11 @@ G1's refinement thread refined 417 cards in a whole worst day at scale 0.1, all 
 
 One task counted turns to time abandoned uploads, and its test failed once turns slowed. It now reads the clock.
 
-**A site with a link gains less.** Heartbeats are logged every minute in each direction, and wake the polls. That was not measured.
+Letting every loop rest for four seconds at a time gave 19 to 20 a second, from 31 on the same busy machine (`ad5d71ad`, `b60650fd`). It was taken out: it was safe only with no contact to wait for, and every site has one.
+In the first three minutes nearly half of the wake-ups are the compilers', as the polls become warm.
+
+**A site with a link gains little.** Heartbeats are logged every minute in each direction, and each wakes the polls for 11 s. Of 30 idle sites that held a zone and a fetched name, the median woke 55 times a second, 41 of them by its own waits, and wrote 153 MB a day.
+That was one minute, soon after their start.
 
 ## Memory
 
