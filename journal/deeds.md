@@ -82,6 +82,18 @@ The simulation's `Move` now passes a suffix on before its taker has the zone, hi
 - On a lab, a restore renumbered the giver's frozen zone, so its export was no longer the version in the deed. An outdated zone now keeps its serial, and is not revived while it is below its floor.
 - A map with names as keys was written but could not be read, so no lab started. The unit tests had not yet run.
 
+## An entry without its offer
+
+In 6829ac73 seed 98 never finished a move. The authority's clock had been 28 minutes ahead, so its next generations were the last one plus one. It offered the suffix to Luna, its disks went back,
+and it offered the suffix to Earth under the same generation. Luna's deed won the tie, while Earth's entry stood. So the entries chose Earth, Luna held the suffix, no offer was open, and the authority raised no alarm about it.
+Two authorities reach that state with no fault: one gives a suffix away, while the other gives it to a third island and takes it back.
+
+| option | |
+|---|---|
+| Break the tie otherwise | The forgotten branch may have used any number of generations, and two authorities need no tie. |
+| An authority offers again unasked | It cannot tell which order is meant. It would also carry out its `--local` entries, and undo another authority's offer that it hears ahead of the entries. |
+| Raise `suffix-unoffered` | Chosen, as for `suffix-vacant`. `party add` with an unchanged entry already made the missing offer. The simulated operator gives it only while that alarm stands. |
+
 ## What stays
 
 A holder that removes a zone before it has signed has removed it, and the zone is denied. That island, and any that hears it, holds the same bytes whether or not an offer is on its way.

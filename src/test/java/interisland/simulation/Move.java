@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Sha256;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -271,6 +272,17 @@ final class Move implements Story {
     }
   }
 
+  /** Whether the authority's alarm asks for this island's entry again. */
+  private boolean isUnofferedTo(Site site) {
+    return sites.getFirst().voters().stream()
+        .filter(Machine::serves)
+        .flatMap(machine -> machine.alarms().active().stream())
+        .anyMatch(
+            alarm ->
+                alarm.kind().equals(AlarmKind.SUFFIX_UNOFFERED.toString())
+                    && alarm.subject().equals(site.name()));
+  }
+
   /** At home the zone needs no suffix of its own. */
   private Federation changedParties(Federation known) {
     List<Party> changed = new ArrayList<>();
@@ -280,7 +292,7 @@ final class Move implements Story {
       if (site.equals(target) && !site.equals(home)) {
         suffixes.add(apex);
       }
-      if (!suffixes.equals(old.suffixes())) {
+      if (!suffixes.equals(old.suffixes()) || isUnofferedTo(site)) {
         changed.add(
             new Party(old.name(), old.number(), old.kind(), suffixes, old.keys(), old.authority()));
       }

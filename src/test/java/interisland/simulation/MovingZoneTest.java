@@ -282,6 +282,43 @@ class MovingZoneTest {
     }
   }
 
+  @Test
+  void anOfferThatIsOvertakenWhileItsEntryStandsRaisesAnAlarmUntilItIsMadeAgain() {
+    Name lab = Name.of("lab.luna.");
+    enter("earth", "vesta", true);
+    world.run(5000);
+    world.space.cutOff("vesta", true);
+    enter("vesta", "ceres", false, lab);
+    world.run(1000);
+    setSuffixes("tharsis", lab);
+    setSuffixes("tharsis");
+    world.run(5000);
+    assertThat(alarms("earth") + alarms("vesta")).doesNotContain("suffix-unoffered");
+
+    world.space.cutOff("vesta", false);
+    world.run(60_000);
+    assertHolderEverywhere(lab, "luna");
+    assertThat(List.of(alarms("earth"), alarms("vesta")))
+        .allMatch(
+            each -> each.contains("lab.luna. to ceres, but the offer that stands is to luna"));
+    assertThat(alarms("ceres")).doesNotContain("suffix-unoffered");
+
+    setSuffixes("ceres", lab);
+    world.run(20_000);
+    assertHolderEverywhere(lab, "ceres");
+    assertThat(alarms("earth") + alarms("vesta")).doesNotContain("suffix-unoffered");
+  }
+
+  private void assertHolderEverywhere(Name suffix, String holder) {
+    assertThat(ALL)
+        .map(island -> gateway(island).island().directory().federation().holder(suffix))
+        .containsOnly(holder);
+  }
+
+  private String alarms(String island) {
+    return world.site(island).machines().getFirst().alarms().active().toString();
+  }
+
   /** Earth knows Luna's list from before the addition. */
   private void addInABlackout(Name apex) {
     ask("earth", WWW);
@@ -336,12 +373,15 @@ class MovingZoneTest {
   }
 
   private void setSuffixes(String island, Name... more) {
+    enter("earth", island, island.equals("earth"), more);
+  }
+
+  private void enter(String at, String island, boolean authority, Name... more) {
     Party old = requireNonNull(world.federation().party(island));
     List<Name> suffixes = Stream.concat(Stream.of(Name.of(island)), Stream.of(more)).toList();
-    Party party =
-        new Party(island, old.number(), old.kind(), suffixes, old.keys(), island.equals("earth"));
+    Party party = new Party(island, old.number(), old.kind(), suffixes, old.keys(), authority);
     order(
-        "earth",
+        at,
         new DirectoryCommand.Introduce(new Federation(List.of(party), List.of()), false, false));
   }
 

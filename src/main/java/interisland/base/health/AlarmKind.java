@@ -181,6 +181,9 @@ public enum AlarmKind {
   SUFFIX_CLOSED(
       "Nothing under a suffix leaves this island",
       "[Open it](../guide/hiding.md#open-a-closed-suffix)"),
+  SUFFIX_UNOFFERED(
+      "At an authority: the entries give a suffix to an island, but no offer to it stands",
+      "[Give the order again](../guide/moving.md#if-an-offer-is-overtaken)"),
   SUFFIX_VACANT(
       "At an authority: a deed went to an island that was removed meanwhile",
       "Give `party add` again, with the entry of the island that is to have the suffix"),

@@ -3,7 +3,9 @@ package interisland.replication.feed;
 import interisland.base.health.AlarmKind;
 import interisland.dns.Name;
 import interisland.federation.Deed;
+import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Title;
 import interisland.replication.feed.wire.Context;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -27,7 +29,12 @@ record MoveAlarms(Context context, Registry registry) {
                   + " To give one up, run `interisland zone remove %2$s`")
               .formatted(awaited.size(), awaited.firstKey()));
     }
-    checkVacant(alarms);
+    Federation federation = registry.topology().federation;
+    Party self = federation.party(context.island());
+    if (self != null && self.authority() && !federation.titles().isEmpty()) {
+      checkVacant(alarms);
+      federation.titles().forEach(title -> checkOffered(alarms, title));
+    }
   }
 
   private void checkOutdated(Sink alarms) {
@@ -64,13 +71,32 @@ record MoveAlarms(Context context, Registry registry) {
             .formatted(outdated.size(), apex, step));
   }
 
+  /**
+   * Of two orders that were given in ignorance of each other, one's entries can stand beside the
+   * other's offer. Only an operator knows which is meant.
+   */
+  private void checkOffered(Sink alarms, Title title) {
+    FeedTopology topology = registry.topology();
+    String holder = topology.owner(title.suffix());
+    String wanted = topology.wishes().holder(title.suffix());
+    if (holder == null || wanted == null || title.generation() == 0) {
+      return;
+    }
+    Title.Offer offer = title.newestOffer();
+    String taker = offer == null ? holder : offer.taker();
+    if (!taker.equals(wanted)) {
+      alarms.raise(
+          AlarmKind.SUFFIX_UNOFFERED,
+          wanted,
+          ("the entries give %s to %s, but the offer that stands is to %s. To move it to %2$s, run"
+                  + " `interisland party add` with that island's entry as it is. Otherwise correct the entries")
+              .formatted(title.suffix(), wanted, taker));
+    }
+  }
+
   /** A deed can reach an island that an authority removed before it heard of that deed. */
   private void checkVacant(Sink alarms) {
     FeedTopology topology = registry.topology();
-    Party self = topology.federation.party(context.island());
-    if (self == null || !self.authority() || topology.federation.titles().isEmpty()) {
-      return;
-    }
     for (Deed deed : topology.deeds().all()) {
       String heir =
           topology.isIsland(deed.holder()) ? null : topology.wishes().holder(deed.suffix());
