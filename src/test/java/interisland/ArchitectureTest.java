@@ -83,6 +83,22 @@ class ArchitectureTest {
   }
 
   @Test
+  void eachStoredFactOfAFeedHasOneOwner() {
+    JavaClass row = PRODUCT.get("interisland.replication.feed.state.FeedRow");
+    assertThat(row.getFields())
+        .isNotEmpty()
+        .allSatisfy(
+            field ->
+                assertThat(
+                        field.getAccessesToSelf().stream()
+                            .map(access -> access.getOriginOwner())
+                            .filter(user -> !user.equals(row))
+                            .distinct())
+                    .as("the classes that use %s", field.getName())
+                    .hasSize(1));
+  }
+
+  @Test
   void coresKnowNothingOfProcesses() {
     noClasses()
         .that(IN_A_CORE)

@@ -7,7 +7,6 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
@@ -43,16 +42,14 @@ public record AdoptionLoss(String origin, int removed, int replaced, int intact,
       @Nullable Long keptSerial) {}
 
   static AdoptionLoss of(Context context, Feed feed) {
-    boolean newEpoch = feed.state.offeredEpoch != SignedHeartbeat.NO_EPOCH;
-    Set<Long> unoffered = new HashSet<>(newEpoch ? feed.state.unoffered : List.of());
+    boolean newEpoch = feed.offer.exists();
+    Set<Long> unoffered = new HashSet<>(newEpoch ? feed.offer.missingZones() : List.of());
     List<Item> items = new ArrayList<>();
     int intact = 0;
     for (Listing listing : feed.catalog.all()) {
       Zone zone = context.zone(listing.apex());
       Rr soa = zone == null ? null : zone.soa();
-      boolean forked =
-          feed.state.forked.contains(listing.id())
-              || feed.state.forkedPartials.contains(listing.apex());
+      boolean forked = feed.forks.hasNumber(listing.id()) || feed.forks.hasApex(listing.apex());
       if (zone == null
           || soa == null
           || !zone.info().origin().equals(feed.origin)
@@ -78,7 +75,7 @@ public record AdoptionLoss(String origin, int removed, int replaced, int intact,
                 null));
       }
     }
-    for (Name apex : feed.state.forkedPartials) {
+    for (Name apex : feed.forks.apexes()) {
       if (feed.keepsUnlisted(apex)) {
         Zone zone = requireNonNull(context.zone(apex));
         items.add(

@@ -34,7 +34,7 @@ public final class Ancestry {
     Feed own = listedOwn();
     Timeline.Verdict verdict = own.timeline.judge(change);
     return verdict == Timeline.Verdict.AHEAD
-        ? change.position() > own.state.stamper.last().position()
+        ? change.position() > own.ownList.lastStamp().position()
         : verdict != Timeline.Verdict.COVERED;
   }
 
@@ -69,13 +69,13 @@ public final class Ancestry {
   public void show(String origin, Name apex, Lineage version) {
     registry.get().lineages.put(origin, apex, version);
     Feed feed = registry.get().feeds.get(origin);
-    if (feed != null && feed.state.unproven.has(apex)) {
-      registry.get().follow(origin).state.unproven.remove(apex);
+    if (feed != null && feed.forks.unproven().has(apex)) {
+      registry.get().follow(origin).forks.unproven().remove(apex);
     }
   }
 
   /** Notes that an emptied replica waits for the version that was last shown, which may be lost. */
   public void await(String origin, Name apex) {
-    registry.get().follow(origin).state.unproven.add(apex, false);
+    registry.get().follow(origin).forks.unproven().add(apex, false);
   }
 }

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import interisland.base.codec.MalformedException;
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.state.Trail;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;

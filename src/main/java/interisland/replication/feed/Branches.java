@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
+import interisland.replication.feed.state.Unproven;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Lineage;
@@ -39,20 +40,20 @@ record Branches(Context context, Replicas replicas, Serving serving) {
     if (!feed.takes(apex)) {
       return false;
     }
-    if (feed.state.forked.contains(id)) {
-      return !feed.state.refills.contains(id);
+    if (feed.forks.hasNumber(id)) {
+      return !feed.refills.isOrdered(id);
     }
     Zone zone = requireNonNull(context.zone(apex));
     if (!holdsNames(zone)
-        || feed.state.unproven.has(apex)
+        || feed.forks.unproven().has(apex)
         || weigh(feed, zone, copy) != Proof.PARTS) {
       return false;
     }
     if (feed.held(id) != null) {
-      feed.state.refills.remove(id);
+      feed.refills.end(id);
       forked(feed, List.of(id));
     } else {
-      feed.state.forkedPartials.add(apex);
+      feed.forks.addApex(apex);
       replicas.stopClock(feed, apex);
     }
     return true;
@@ -107,9 +108,9 @@ record Branches(Context context, Replicas replicas, Serving serving) {
   void install(Feed feed, Listing listing, Ledger.Copy built, FeedMessage.CopyEnd copy) {
     Name apex = listing.apex();
     Zone old = requireNonNull(context.zone(apex));
-    Unproven unproven = feed.state.unproven;
+    Unproven unproven = feed.forks.unproven();
     boolean shown = holdsNames(old) && !unproven.has(apex);
-    if (feed.state.forked.contains(listing.id()) || feed.lineage(apex).changed().isStart()) {
+    if (feed.forks.hasNumber(listing.id()) || feed.lineage(apex).changed().isStart()) {
       unproven.remove(apex);
     } else if (!shown || weigh(feed, old, copy) == Proof.OPEN) {
       unproven.add(apex, shown);
@@ -125,34 +126,34 @@ record Branches(Context context, Replicas replicas, Serving serving) {
   /** After a whole replica has moved on to a version that is no later than this stamp. */
   void advanced(Feed feed, Listing listing, Stamp stamp) {
     Name apex = listing.apex();
-    if (feed.state.unproven.has(apex)) {
+    if (feed.forks.unproven().has(apex)) {
       long floor = requireNonNull(feed.holdings.get(listing.id())).floor();
       long ahead = requireNonNull(context.zone(apex)).head().sequence() - floor;
       switch (weigh(feed, apex, ahead, stamp)) {
-        case FOLLOWS -> feed.state.unproven.remove(apex);
+        case FOLLOWS -> feed.forks.unproven().remove(apex);
         case PARTS -> disprove(feed, apex);
         case OPEN -> {}
       }
     }
-    if (!feed.state.unproven.has(apex)) {
+    if (!feed.forks.unproven().has(apex)) {
       note(feed, apex, stamp);
     }
   }
 
   /** After a heartbeat: ends each wait for a version that the origin turns out to lack. */
   void review(Feed feed) {
-    for (Name apex : feed.state.unproven.all()) {
+    for (Name apex : feed.forks.unproven().all()) {
       Zone zone = context.zone(apex);
       if (zone == null || !zone.info().origin().equals(feed.origin) || !zone.info().behind()) {
-        feed.state.unproven.remove(apex);
+        feed.forks.unproven().remove(apex);
       } else if (isForgotten(feed, apex)) {
         disprove(feed, apex);
-      } else if (zone.soa() == null && feed.timeline.hasRunAfter(feed.state.version - 1)) {
+      } else if (zone.soa() == null && feed.timeline.hasRunAfter(feed.heartbeat.version() - 1)) {
         replicas.askAgain(zone); // its last reply may only have come ahead of that run
       }
     }
     // No list had these zones, so none can drop them.
-    for (Name apex : List.copyOf(feed.state.forkedPartials)) {
+    for (Name apex : List.copyOf(feed.forks.apexes())) {
       if (feed.keepsUnlisted(apex)
           && !feed.isSetAside(apex)
           && isForgotten(feed, apex)
@@ -170,10 +171,10 @@ record Branches(Context context, Replicas replicas, Serving serving) {
     Listing listing = feed.catalog.get(apex);
     if (listing != null
         && feed.held(listing.id()) != null
-        && feed.state.unproven.hasReplacedNames(apex)) {
-      feed.state.forked.add(listing.id());
+        && feed.forks.unproven().hasReplacedNames(apex)) {
+      feed.forks.addNumber(listing.id());
     } else {
-      feed.state.unproven.remove(apex);
+      feed.forks.unproven().remove(apex);
       if (listing != null && feed.held(listing.id()) != null) {
         note(feed, apex, feed.timeline.last());
       }
@@ -189,7 +190,7 @@ record Branches(Context context, Replicas replicas, Serving serving) {
     List<Long> found = new ArrayList<>();
     for (long id : ids) {
       Zone zone = feed.held(id);
-      if (zone != null && feed.state.forked.add(id)) {
+      if (zone != null && feed.forks.addNumber(id)) {
         replicas.stopClock(feed, zone.apex());
         found.add(id);
       } else if (zone == null) {
@@ -209,14 +210,13 @@ record Branches(Context context, Replicas replicas, Serving serving) {
   static boolean hasOwnChanges(Feed feed, Listing leaving) {
     Stamp changed = feed.lineage(leaving.apex()).changed();
     return feed.held(leaving.id()) != null
-        && !feed.state.unproven.has(leaving.apex())
-        && (changed.isStart() ? feed.state.startInDoubt : !feed.timeline.covers(changed));
+        && !feed.forks.unproven().has(leaving.apex())
+        && (changed.isStart() ? feed.incoming.doubtsStart() : !feed.timeline.covers(changed));
   }
 
   /** Whether nothing speaks against such a replica but that its last change has no stamp. */
   static boolean onlyLacksStamp(Feed feed, Listing leaving) {
-    return !feed.state.forked.contains(leaving.id())
-        && feed.lineage(leaving.apex()).changed().isStart();
+    return !feed.forks.hasNumber(leaving.id()) && feed.lineage(leaving.apex()).changed().isStart();
   }
 
   static boolean isForgotten(Feed feed, Name apex) {

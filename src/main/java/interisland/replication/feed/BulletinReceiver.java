@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.Preparation;
+import interisland.replication.feed.state.Intake;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
@@ -68,7 +69,7 @@ final class BulletinReceiver {
     intake.arrivedAt = context.replica().time();
     intake.buckets = feed.catalog.bucketsAfter(Catalog.Change.NONE);
     intake.size = feed.catalog.size();
-    feed.state.intake = intake;
+    feed.incoming.beginLong(intake);
     var _ = reading(feed, intake);
     return true;
   }
@@ -156,7 +157,7 @@ final class BulletinReceiver {
   }
 
   private void end(Feed feed) {
-    feed.state.intake = null;
+    feed.incoming.endLong();
     claimsChanged.run();
     readings.remove(feed.origin);
     context.store().delete(key(feed));
@@ -169,7 +170,8 @@ final class BulletinReceiver {
   private static void requireFollows(Feed feed, FeedMessage.Bulletin bulletin) {
     SignedHeartbeat told = bulletin.beat();
     boolean sameEpoch = told.epoch() == feed.epoch();
-    if (told.epoch() < feed.epoch() || (sameEpoch && told.number() < feed.state.beat.number())) {
+    if (told.epoch() < feed.epoch()
+        || (sameEpoch && told.number() < feed.heartbeat.signed().number())) {
       throw new MalformedException("a heartbeat is older than one already taken");
     }
     if (!sameEpoch && !bulletin.complete()) {
@@ -198,7 +200,6 @@ final class BulletinReceiver {
    * offered.
    */
   private @Nullable SignedHeartbeat judge(Feed feed, ToldList list, byte[] listRoot) {
-    Feed.State state = feed.state;
     ListedDeeds before = list.bulletin.complete() ? null : feed.deeds.get();
     ListedDeeds changes = list.bulletin.deeds();
     ListedDeeds deeds = changes == null ? before : changes.onTopOf(before);
@@ -211,46 +212,41 @@ final class BulletinReceiver {
     context.verify(feed.origin, beat.statement(feed.origin), beat.signature());
     if (!feed.listed() && holdsLaterEpoch(feed, told.epoch())) {
       feed.abandonSession();
-    } else if (sameEpoch && told.number() == state.beat.number()) {
-      if (!Arrays.equals(root, state.beat.root())) {
+    } else if (sameEpoch && told.number() == feed.heartbeat.signed().number()) {
+      if (!Arrays.equals(root, feed.heartbeat.signed().root())) {
         throw new MalformedException("one heartbeat has two zone lists");
       }
 
-    } else if (sameEpoch || !feed.listed() || told.epoch() == state.adoptedEpoch) {
+    } else if (sameEpoch || !feed.listed() || told.epoch() == feed.offer.adoptedEpoch()) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
-      state.forgottenFrom = news == null ? null : feed.timeline.partsAtZone(news);
+      Long forgottenFrom = news == null ? null : feed.timeline.partsAtZone(news);
       // A session's first list comes before any comparison of the hash chains.
-      state.startInDoubt =
+      boolean startInDoubt =
           list.bulletin.complete() && news != null && feed.timeline.doubtsStart(news);
-      feed.timeline.take(news, told.time(), state.version + 1);
+      feed.incoming.judged(forgottenFrom, startInDoubt);
+      feed.timeline.take(news, told.time(), feed.heartbeat.nextVersion());
       if (feed.list(deeds)) {
         claimsChanged.run();
       }
       return beat;
     } else {
-      if (state.offeredEpoch != told.epoch()) {
+      if (feed.offer.epoch() != told.epoch()) {
         ShortLeaps.tell(context, feed.origin, told.epoch());
       }
-      state.offeredEpoch = told.epoch();
-      state.unoffered =
+      List<Long> missing =
           feed.catalog.all().stream()
               .filter(listing -> !list.hasZone(listing.apex()))
               .map(Listing::id)
               .toList();
+      feed.offer.offered(told.epoch(), missing);
     }
     return null;
   }
 
   private void taken(Feed feed) {
-    Feed.State state = feed.state;
-    state.forgottenFrom = null;
-    state.startInDoubt = false;
-    state.beating = true;
-    state.rejection = null;
-    if (state.offeredEpoch <= feed.epoch()) {
-      state.offeredEpoch = SignedHeartbeat.NO_EPOCH;
-      state.unoffered = List.of();
-    }
+    feed.incoming.taken();
+    feed.session.heartbeatTaken();
+    feed.offer.reached(feed.epoch());
   }
 
   /** Replies come straight from the origin, and may be of a life that a hub has not yet adopted. */

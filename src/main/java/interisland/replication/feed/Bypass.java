@@ -32,7 +32,7 @@ final class Bypass {
     if (hub.equals(feed.origin)) {
       return false;
     }
-    boolean already = feed.origin.equals(feed.state.upstream);
+    boolean already = feed.session.isWith(feed.origin);
     return gaps.isAway(context.directory().routes(), feed.origin, hub, now, already)
         || (isDeaf(hub, now) && hasWayRound(feed.origin, hub, now, already));
   }

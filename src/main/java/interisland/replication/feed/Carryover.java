@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.state.EpochOffer;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Cursor;
@@ -30,13 +31,10 @@ final class Carryover {
   /** By sequence, the checks of the backup's last head and of those at which replicas stood. */
   record Heads(NavigableMap<Long, Integer> checks) {}
 
-  /** The backup's epoch, and the one that the restore began. */
-  record Epochs(long from, long into) {}
-
   private Carryover() {}
 
   static void note(Context context, Feed own) {
-    begin(own, new Epochs(own.epoch(), context.replica().epoch()));
+    begin(own, new EpochOffer.Restore(own.epoch(), context.replica().epoch()));
     for (Listing listing : own.catalog.all()) {
       Zone zone = own.held(listing.id());
       if (zone != null) {
@@ -69,7 +67,7 @@ final class Carryover {
   }
 
   static void hear(Feed feed, Control.CarriedHeads told) {
-    begin(feed, new Epochs(feed.epoch(), told.epoch()));
+    begin(feed, new EpochOffer.Restore(feed.epoch(), told.epoch()));
     for (Control.Position head : told.heads()) {
       Heads known = feed.carriedHeads.get(head.id());
       NavigableMap<Long, Integer> checks =
@@ -83,7 +81,7 @@ final class Carryover {
 
   /** Tells a subscriber about the zones that it holds, if it has yet to adopt that epoch. */
   static void tell(Context context, Feed feed, FeedSubscriber subscriber, long epoch) {
-    if (!new Epochs(subscriber.state.epoch, epoch).equals(feed.state.carriedBetween)) {
+    if (!feed.offer.carriesHeadsOf(new EpochOffer.Restore(subscriber.state.epoch, epoch))) {
       return;
     }
     subscriber.cursors.keys().stream()
@@ -111,8 +109,8 @@ final class Carryover {
    * if the origin's word shows that.
    */
   static @Nullable Long of(Context context, Feed feed, long id, Zone zone) {
-    Epochs offered = new Epochs(feed.epoch(), feed.state.offeredEpoch);
-    Heads heads = offered.equals(feed.state.carriedBetween) ? feed.carriedHeads.get(id) : null;
+    EpochOffer.Restore offered = new EpochOffer.Restore(feed.epoch(), feed.offer.epoch());
+    Heads heads = feed.offer.carriesHeadsOf(offered) ? feed.carriedHeads.get(id) : null;
     if (heads == null) {
       return null;
     }
@@ -125,9 +123,9 @@ final class Carryover {
         : null;
   }
 
-  private static void begin(Feed feed, Epochs epochs) {
-    if (!epochs.equals(feed.state.carriedBetween)) {
-      feed.state.carriedBetween = epochs;
+  private static void begin(Feed feed, EpochOffer.Restore restore) {
+    if (!feed.offer.carriesHeadsOf(restore)) {
+      feed.offer.carryHeadsOf(restore);
 
       feed.carriedHeads.clear();
     }

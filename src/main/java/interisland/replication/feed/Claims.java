@@ -64,8 +64,7 @@ final class Claims {
    */
   boolean isTaken(@Nullable Zone zone) {
     Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
-    return keeps(zone)
-        || (zone != null && feed != null && feed.state.withdrawn.contains(zone.apex()));
+    return keeps(zone) || (zone != null && feed != null && feed.forks.isWithdrawn(zone.apex()));
   }
 
   /** Whether an origin's list may answer and deny a name. */
@@ -249,7 +248,7 @@ final class Claims {
       return new Claim(name, holder, false);
     }
     // A long list's deeds are known before its zones are.
-    boolean entering = feed.state.intake != null && isAwaitedFromAnother(before, name);
+    boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
     if (entering || !speaksFor(feed, name)) {
       return Claim.awaited(name, holder);
     }

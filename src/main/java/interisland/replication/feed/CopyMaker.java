@@ -141,7 +141,7 @@ final class CopyMaker {
       return null;
     }
     Listing listing = own.catalog.require(id);
-    return new Encoding(id, zone, own.lastChange(listing), listing.trueAt(own.state.beat.time()));
+    return new Encoding(id, zone, own.lastChange(listing), listing.trueAt(own.heartbeat.time()));
   }
 
   private boolean start(Feed own, List<Encoding> batch, Runnable idle) {

@@ -63,9 +63,9 @@ final class CopyReceiver {
       feed.touched.add(id); // its subscribers need not wait for the last part
     }
     // Only what comes straight from the origin is known to be its own before the seal.
-    if (feed.origin.equals(feed.state.upstream)
+    if (feed.session.isWith(feed.origin)
         && feed.takes(listing.apex())
-        && (feed.held(id) == null || feed.state.refills.contains(id))) {
+        && (feed.held(id) == null || feed.refills.isOrdered(id))) {
       feed.copies.buildAhead(listing.apex(), parts);
     }
   }
@@ -95,8 +95,8 @@ final class CopyReceiver {
     }
     boolean waits = replicas.awaitsComparison(feed, listing.apex());
     if (waits) {
-      feed.state.rejection =
-          "a full copy was put off until the origin has confirmed the history of the names held";
+      feed.session.noteRejection(
+          "a full copy was put off until the origin has confirmed the history of the names held");
     }
     return waits;
   }
@@ -133,13 +133,13 @@ final class CopyReceiver {
     }
     Zone held = feed.held(id);
     if (held != null
-        && !feed.state.forked.contains(id)
+        && !feed.forks.hasNumber(id)
         && end.head().sequence() < held.head().sequence()) {
       throw new MalformedException("a full copy of " + listing.apex() + " is older than the zone");
     }
     Ledger.Copy copy = lookahead.result(feed.origin, building(feed, end.last(), before));
     branches.install(feed, listing, copy, end);
-    feed.state.rejection = null;
+    feed.session.clearRejection();
   }
 
   /**
@@ -173,7 +173,7 @@ final class CopyReceiver {
             (leaf, end) -> {
               long id = end.last().id();
               Seals.Place place = new Seals.Place(number, leaf);
-              feed.state.copiesAsked.remove(id);
+              feed.reports.copyCame(id);
               feed.touched.add(id);
               if (feed.held(id) != null
                   && served.stream().anyMatch(subscriber -> subscriber.cursors.get(id) != null)) {

@@ -25,10 +25,10 @@ record Covering(Context context, Supplier<Registry> registry, Replicas replicas)
       return;
     }
     Listing listing = feed.catalog.get(apex);
-    if (feed.state.forkedPartials.contains(apex)
-        || feed.state.withdrawn.contains(apex)
-        || feed.state.offeredEpoch > feed.epoch()
-        || (listing != null && feed.state.forked.contains(listing.id()))) {
+    if (feed.forks.hasApex(apex)
+        || feed.forks.isWithdrawn(apex)
+        || feed.offer.epoch() > feed.epoch()
+        || (listing != null && feed.forks.hasNumber(listing.id()))) {
       throw conflict(
           apex,
           "may have changes here that " + feed.origin + " has lost; see `interisland status`");
@@ -38,7 +38,7 @@ record Covering(Context context, Supplier<Registry> registry, Replicas replicas)
         throw conflict(apex, "is passed on from here to " + subscriber.island);
       }
     }
-    if (feed.state.intake != null) {
+    if (feed.incoming.isUnderWay()) {
       throw new Refusal(
           Refusal.Reason.UNAVAILABLE,
           "the zone list of " + feed.origin + " is being taken; try again");

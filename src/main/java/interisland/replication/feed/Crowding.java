@@ -59,8 +59,9 @@ final class Crowding {
       uncounted += feed.subscribers.size();
       if (!feed.own) {
         feed.subscribers.keySet().forEach(island -> toSubscriber.merge(island, 1, Integer::sum));
-        if (feed.state.upstream != null && !feed.state.upstream.equals(feed.origin)) {
-          fromUpstream.merge(feed.state.upstream, 1, Integer::sum);
+        String upstream = feed.session.upstream();
+        if (upstream != null && !upstream.equals(feed.origin)) {
+          fromUpstream.merge(upstream, 1, Integer::sum);
         }
       }
     }
@@ -104,7 +105,7 @@ final class Crowding {
 
   /** About how long our upstream and an idle link keep back this feed's heartbeats. */
   long upstreamPause(Feed feed) {
-    int forwarded = fromUpstream.getOrDefault(feed.state.upstream, 0);
+    int forwarded = fromUpstream.getOrDefault(feed.session.upstream(), 0);
     return pause(feed, forwarded) + PulseTurns.pauseMs(forwarded);
   }
 

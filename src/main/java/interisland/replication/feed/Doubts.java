@@ -20,24 +20,23 @@ import org.jspecify.annotations.Nullable;
  */
 record Doubts(Context context, Registry registry, Replicas replicas) {
   void ask(Feed feed) {
-    Feed.State state = feed.state;
-    if (state.doubted.isEmpty() || state.intake != null) {
-      state.doubtsAsked = null;
+    if (feed.forks.doubted().isEmpty() || feed.incoming.isUnderWay()) {
+      feed.inquiries.resetDoubts();
       return;
     }
     // A zone that has moved here has taken its replica's place.
-    List.copyOf(state.doubted.keySet()).stream()
+    List.copyOf(feed.forks.doubted()).stream()
         .filter(apex -> held(feed, apex) == null)
         .forEach(apex -> replicas.remove(feed, apex));
-    var question = ForgottenZones.Question.about(feed, List.copyOf(state.doubted.keySet()));
-    if (!question.equals(state.doubtsAsked)) {
+    var question = ForgottenZones.questionAbout(feed, List.copyOf(feed.forks.doubted()));
+    if (!feed.inquiries.hasAskedDoubts(question)) {
       question.apexes().stream()
           .map(apex -> Objects.requireNonNull(held(feed, apex)))
           .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
           .map(some -> new Control(feed.origin, 0, new Control.Doubted(some)))
           .forEach(message -> context.send(feed.origin, message));
     }
-    state.doubtsAsked = question;
+    feed.inquiries.askedDoubts(question);
   }
 
   void answer(String island, Control.Doubted question) {
@@ -54,7 +53,7 @@ record Doubts(Context context, Registry registry, Replicas replicas) {
   /** A replica that the origin does not know stays aside, now as a fork. */
   void hear(String origin, Control.Judged answer) {
     Feed feed = registry.find(origin);
-    if (feed == null || feed.state.intake != null) {
+    if (feed == null || feed.incoming.isUnderWay()) {
       return; // the question is repeated once the long list has been taken
     }
     context.spendOnZones(answer.known().size());
@@ -66,23 +65,18 @@ record Doubts(Context context, Registry registry, Replicas replicas) {
       }
     }
     // The rest have been asked about, in other messages.
-    feed.state.doubtsAsked =
-        feed.state.doubtsAsked == null
-            ? null
-            : feed.state.doubtsAsked.narrowedTo(feed.state.doubted.keySet());
+    feed.inquiries.narrowDoubtsTo(feed.forks.doubted());
   }
 
   /** Gives the zone's last listing, if it was doubted in this version. */
   private @Nullable Listing endDoubt(Feed feed, Control.Version version) {
-    return version.equals(held(feed, version.apex()))
-        ? feed.state.doubted.remove(version.apex())
-        : null;
+    return version.equals(held(feed, version.apex())) ? feed.forks.endDoubt(version.apex()) : null;
   }
 
   /** Treats the replica as any other that has left the list. */
   private void release(Feed feed, Listing gone) {
     Name apex = gone.apex();
-    feed.state.forkedPartials.remove(apex);
+    feed.forks.removeApex(apex);
     Listing successor = feed.catalog.get(apex);
     if (successor == null || !feed.wants(apex)) {
       replicas.remove(feed, apex);

@@ -1,16 +1,29 @@
 package interisland.replication.feed;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect;
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.dns.ZonePattern;
 import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.state.Counter;
+import interisland.replication.feed.state.DueReports;
+import interisland.replication.feed.state.EpochOffer;
+import interisland.replication.feed.state.Failures;
+import interisland.replication.feed.state.FeedRow;
+import interisland.replication.feed.state.Forks;
+import interisland.replication.feed.state.FormerSessions;
+import interisland.replication.feed.state.IncomingList;
+import interisland.replication.feed.state.Inquiries;
+import interisland.replication.feed.state.Lanes;
+import interisland.replication.feed.state.LastHeartbeat;
+import interisland.replication.feed.state.OriginKeys;
+import interisland.replication.feed.state.OwnList;
+import interisland.replication.feed.state.Recovery;
+import interisland.replication.feed.state.Refills;
+import interisland.replication.feed.state.RemnantList;
+import interisland.replication.feed.state.UpstreamSession;
+import interisland.replication.feed.state.Wants;
 import interisland.replication.feed.wire.Catalog;
-import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Lineage;
@@ -23,7 +36,6 @@ import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -37,187 +49,29 @@ import org.jspecify.annotations.Nullable;
  * its upstream, and its own subscribers. The state loop owns it.
  */
 final class Feed {
-  /** The small facts. They are saved whole at each checkpoint. */
-  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-  static final class State {
-    SignedHeartbeat beat = SignedHeartbeat.NONE;
-
-    /** The heartbeat was made no earlier than this, whatever other islands' wall clocks say. */
-    Moment beatAt = new Moment(0, 0);
-
-    /** The same as a mission time, of the heartbeat that is being taken. */
-    long datedAt;
-
-    /** Counts the heartbeats taken here. */
-    long version;
-
-    /** The source of numbers for seals, folders and generations. */
-    long counter;
-
-    long lastZoneId;
-
-    /** The origin's keys as last seen. A kept copy's seal is by one of them. */
-    List<String> keys = List.of();
-
-    /** Our own zones that may differ from their listings. */
-    SortedSet<Long> unlisted = new TreeSet<>();
-
-    /** What is held whole: our own patterns and our subscribers'. */
-    List<ZonePattern> wanted = List.of();
-
-    /** The patterns of the subscribers from before a restore, until the feed is heard again. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    List<ZonePattern> inherited = List.of();
-
-    @Nullable String upstream;
-    long session;
-    boolean open;
-    boolean widened;
-
-    /** Whether a heartbeat has come in this session. */
-    boolean beating;
-
-    /** Whether to go round the plan's upstream, which could not serve us, to the origin itself. */
-    boolean direct;
-
-    /** Sessions that only keep our history, until the origin keeps it by way of another. */
-    SortedMap<String, Long> formerSessions = new TreeMap<>();
-
-    /** The question that this session has asked, until it is answered. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    Handover.@Nullable Question question;
-
-    long openedAt;
-    long heardAt;
-    long reportedAt;
-
-    @JsonProperty("lettersReceived")
-    long[] messagesReceived = new long[2];
-
-    @JsonProperty("lettersComplete")
-    long[] messagesComplete = new long[2];
-
-    @JsonProperty("lettersApplied")
-    long[] messagesApplied = new long[2];
-
-    long parkedBytes;
-
-    SortedSet<Long> unreported = new TreeSet<>();
-    SortedSet<Long> copiesAsked = new TreeSet<>();
-    SortedSet<Long> refills = new TreeSet<>();
-    SortedSet<Long> forked = new TreeSet<>();
-    long offeredEpoch = SignedHeartbeat.NO_EPOCH;
-    long adoptedEpoch = SignedHeartbeat.NO_EPOCH;
-
-    /**
-     * The long zone list that is being taken. Until it is, the feed neither applies nor sends
-     * anything.
-     */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @Nullable Intake intake;
-
-    /** The listed zones that the offered epoch does not have. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    List<Long> unoffered = List.of();
-
-    /** The epochs that {@link Feed#carriedHeads} is about. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    Carryover.@Nullable Epochs carriedBetween;
-
-    /** Why the last session was given up, until a message applies again. */
-    @Nullable String rejection;
-
-    /** By zone, how often its next transaction has failed when the origin itself sent it. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Long, Integer> failed = new TreeMap<>();
-
-    /** The stopped zones whose transactions have been asked for again in this session. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    NavigableSet<Long> retrying = new TreeSet<>();
-
-    /** When a transaction last failed. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    long failedAt;
-
-    /** Why a transaction last failed. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @Nullable String failure;
-
-    /**
-     * Partial replicas whose history is not the origin's, and whole ones that have forked and then
-     * left the list. Either kind outlives its listing if the origin forgot the zone.
-     */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<Name> forkedPartials = new TreeSet<>();
-
-    /** By apex; see {@link Remnants}. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<String, Remnants.Heir> remnants = new TreeMap<>();
-
-    /** Whether many of them wait to be removed. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean remnantsDue;
-
-    /** How far the origin's clock was ahead at its last heartbeat, at least. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    long aheadMs;
-
-    /** See {@link Trail}. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    int trail;
-
-    /** Of our own feed; see {@link Stamper}. */
-    Stamper.State stamper = Stamper.State.FIRST;
-
-    /** While a list is taken: the first zone number that its origin has forgotten giving out. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @Nullable Long forgottenFrom;
-
-    /** While a list is taken: whether it leaves open that changes with no stamp are known to it. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean startInDoubt;
-
-    /**
-     * The zones that are set aside until {@link Doubts} has an answer, with their last listings.
-     */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Name, Listing> doubted = new TreeMap<>();
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    ForgottenZones.@Nullable Question doubtsAsked;
-
-    Unproven unproven = new Unproven();
-
-    /** The forked zones that the origin has hidden or removed. They are kept, and not shown. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<Name> withdrawn = new TreeSet<>();
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    ForgottenZones.@Nullable Question forgottenAsked;
-
-    /**
-     * Of our own feed: the islands that hold transactions which we have forgotten in this epoch.
-     */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<String> outrunBy = new TreeSet<>();
-
-    /**
-     * Whether the origin has been heard since a restore, but some of its zones are still withheld.
-     */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    boolean recovering;
-
-    /** When this island was restored, or 0; and whether no heartbeat from since then has come. */
-    long restoredAt;
-
-    boolean unconfirmed;
-  }
-
-  static final int FAILURES_BEFORE_STOP = 3;
 
   final String origin;
   final boolean own;
-  final State state;
+
+  // The owners of the row's facts.
+  final LastHeartbeat heartbeat;
+  final IncomingList incoming;
+  final OwnList ownList;
+  final RemnantList remnants;
+  final Wants wanted;
+  final UpstreamSession session;
+  final Lanes lanes;
+  final DueReports reports;
+  final FormerSessions formerSessions;
+  final Forks forks;
+  final Inquiries inquiries;
+  final Refills refills;
+  final Failures failures;
+  final EpochOffer offer;
+  final Recovery recovery;
+  final OriginKeys keys;
+
+  // What has rows of its own.
   final Catalog catalog;
   final DeedList deeds;
   final Timeline timeline;
@@ -242,13 +96,31 @@ final class Feed {
   final Object identity = new Object();
 
   private final Context context;
-  private Choice wanted;
+  private final FeedRow row;
+  private final Counter counter;
 
-  Feed(Context context, Lineages lineages, String origin, State state) {
+  Feed(Context context, Lineages lineages, String origin, FeedRow row) {
     this.lineages = lineages;
     this.context = context;
     this.origin = origin;
-    this.state = state;
+    this.row = row;
+    counter = new Counter(row);
+    heartbeat = new LastHeartbeat(row);
+    incoming = new IncomingList(row);
+    ownList = new OwnList(row);
+    remnants = new RemnantList(row);
+    wanted = new Wants(row);
+    session = new UpstreamSession(row);
+    lanes = new Lanes(row);
+    reports = new DueReports(row);
+    formerSessions = new FormerSessions(row);
+    forks = new Forks(row);
+    inquiries = new Inquiries(row);
+    refills = new Refills(row);
+    failures = new Failures(row);
+    offer = new EpochOffer(row);
+    recovery = new Recovery(row);
+    keys = new OriginKeys(row);
     own = origin.equals(context.island());
     Store store = context.store();
     catalog = new Catalog(store, origin);
@@ -260,7 +132,6 @@ final class Feed {
     lessons = new Lessons(context.store(), origin);
     seals = new Seals(store, origin);
     copies = new Copies(context.replica(), origin, seals);
-    wanted = new Choice(state.wanted);
     byte[] prefix = FeedTable.SUBSCRIBERS.key(origin).toBytes();
     store.scanPrefix(
         prefix,
@@ -275,14 +146,14 @@ final class Feed {
   }
 
   long nextNumber() {
-    return ++state.counter;
+    return counter.next();
   }
 
   /** Takes the deeds of the heartbeat that is about to be taken, and says whether they differ. */
   boolean list(@Nullable ListedDeeds listed) {
     return deeds.take(
         listed,
-        state.version + 1,
+        heartbeat.nextVersion(),
         () ->
             subscribers.values().stream()
                 .mapToLong(each -> each.state.listSent)
@@ -291,7 +162,7 @@ final class Feed {
   }
 
   long epoch() {
-    return state.beat.epoch();
+    return heartbeat.signed().epoch();
   }
 
   boolean listed() {
@@ -308,22 +179,12 @@ final class Feed {
     return lineage(listing.apex()).changed().max(timeline.additionOf(listing.id()));
   }
 
-  /** While a list is taken: whether its origin has gone back to before it gave out this number. */
-  boolean hasForgotten(long id) {
-    return state.forgottenFrom != null && id >= state.forgottenFrom;
-  }
-
   boolean holdsBack(Zone zone) {
     return own && SerialGuard.isHeldBack(origin, zone);
   }
 
   boolean wants(Name apex) {
     return wanted.matches(apex);
-  }
-
-  void want(Choice choice) {
-    wanted = choice;
-    state.wanted = choice.patterns();
   }
 
   /** The zone, if it is listed and held whole on the listed history. */
@@ -338,39 +199,34 @@ final class Feed {
 
   /** Whether the zone takes transactions only in {@link Retries}. */
   boolean isStopped(long id) {
-    return state.failed.getOrDefault(id, 0) >= FAILURES_BEFORE_STOP
-        && !state.refills.contains(id)
-        && !state.forked.contains(id);
+    return failures.hasReachedLimit(id) && !refills.isOrdered(id) && !forks.hasNumber(id);
   }
 
   List<Long> stopped() {
-    return state.failed.keySet().stream().filter(this::isStopped).toList();
+    return failures.zones().stream().filter(this::isStopped).toList();
   }
 
   boolean isChangingEpoch() {
-    return state.intake != null
-        && state.intake.beat != null
-        && state.intake.beat.epoch() != epoch();
+    return incoming.leavesEpoch(epoch());
   }
 
   /** Whether a whole replica that has forked and left the list is kept until an adoption. */
   boolean isSetAside(Name apex) {
-    Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
+    Zone zone = forks.hasApex(apex) ? context.zone(apex) : null;
     return zone != null && zone.whole();
   }
 
   /** Whether a forked replica of either kind is kept that the list does not have. */
   boolean keepsUnlisted(Name apex) {
-    Zone zone = state.forkedPartials.contains(apex) ? context.zone(apex) : null;
+    Zone zone = forks.hasApex(apex) ? context.zone(apex) : null;
     return zone != null && zone.soa() != null && catalog.get(apex) == null;
   }
 
   /** The replicas that have something to show, and are withheld until they have caught up. */
   Stream<Zone> behind() {
     return Stream.concat(
-            catalog.ids().stream().map(id -> catalog.require(id).apex()),
-            state.forkedPartials.stream())
-        .filter(apex -> !state.withdrawn.contains(apex))
+            catalog.ids().stream().map(id -> catalog.require(id).apex()), forks.apexes().stream())
+        .filter(apex -> !forks.isWithdrawn(apex))
         .map(context::zone)
         .filter(Objects::nonNull)
         .filter(
@@ -380,18 +236,18 @@ final class Feed {
 
   /** Whether zones may be withheld because this island was restored. */
   boolean awaitsRecovery() {
-    return state.unconfirmed || (state.recovering && behind().findAny().isPresent());
+    return recovery.isUnconfirmed() || (recovery.isCatchingUp() && behind().findAny().isPresent());
   }
 
   boolean isForked() {
-    return forks().findAny().isPresent();
+    return forkedZones().findAny().isPresent();
   }
 
   /** The replicas that wait for an adoption. A doubted one only waits for its origin. */
-  Stream<Name> forks() {
+  Stream<Name> forkedZones() {
     return Stream.concat(
-        state.forked.stream().map(id -> catalog.require(id).apex()),
-        state.forkedPartials.stream().filter(apex -> !state.doubted.containsKey(apex)));
+        forks.numbers().stream().map(id -> catalog.require(id).apex()),
+        forks.apexes().stream().filter(apex -> !forks.doubted().contains(apex)));
   }
 
   /**
@@ -408,7 +264,7 @@ final class Feed {
     return wants(apex)
         && zone != null
         && zone.info().origin().equals(origin)
-        && !state.forkedPartials.contains(apex);
+        && !forks.hasApex(apex);
   }
 
   /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */
@@ -418,18 +274,25 @@ final class Feed {
         .toList();
   }
 
+  /** Starts a new session on our side. */
+  void beginSession(String upstream) {
+    session.begin(upstream, context.replica().time());
+    formerSessions.sessionBegun(upstream);
+    reports.sessionBegun();
+    // The upstream keeps history for islands that were behind us, until it hears that they left.
+    if (!subscribers.isEmpty() || session.number() > 1) {
+      reports.addAll(holdings.keys());
+    }
+  }
+
   /** Gives up the session with the upstream. The leader opens another from what is then held. */
   void endSession() {
-    state.open = false;
-    state.retrying.clear();
-    if (state.parkedBytes > 0) {
+    session.end();
+    failures.endAllRetries();
+    if (lanes.parkedBytes() > 0) {
       context.store().deletePrefix(FeedTable.PARKED.key(origin).toBytes());
     }
-    state.parkedBytes = 0;
-    state.trail = Trail.NOT_BEGUN;
-    state.messagesReceived = new long[2];
-    state.messagesComplete = new long[2];
-    state.messagesApplied = new long[2];
+    lanes.reset();
     copies.dropAllStaged();
     lessons.drop();
   }
@@ -438,7 +301,9 @@ final class Feed {
    * Gives up a session whose upstream cannot be followed. A forwarder is gone round for a while.
    */
   void abandonSession() {
-    state.direct |= !origin.equals(state.upstream);
+    if (!session.isWith(origin)) {
+      session.beginDetour();
+    }
     endSession();
   }
 
@@ -453,7 +318,7 @@ final class Feed {
   }
 
   void flush() {
-    context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(state));
+    context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(row));
     catalog.flush();
     timeline.flush();
     holdings.flush();

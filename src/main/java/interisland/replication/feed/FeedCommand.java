@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.state.LastHeartbeat;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.SessionStream;
 import java.util.List;
@@ -83,7 +85,7 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /**
    * The leader's: posts a message, if the session is still where it was planned from.
    *
-   * @param beatAt the {@link Feed.State#beatAt} of its heartbeat, if it has one
+   * @param beatAt the {@link LastHeartbeat#madeAfter} of its heartbeat, if it has one
    * @param marks null unless it has transactions
    */
   record Send(

@@ -31,19 +31,12 @@ final class FeedFounding {
   private final Registry registry;
   private final Serving serving;
   private final Heartbeats heartbeats;
-  private final Reporter reporter;
 
-  FeedFounding(
-      Context context,
-      Registry registry,
-      Serving serving,
-      Heartbeats heartbeats,
-      Reporter reporter) {
+  FeedFounding(Context context, Registry registry, Serving serving, Heartbeats heartbeats) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
     this.heartbeats = heartbeats;
-    this.reporter = reporter;
   }
 
   /**
@@ -76,14 +69,14 @@ final class FeedFounding {
       SortedMap<String, List<ZonePattern>> behind =
           subscribers.getOrDefault(feed.origin, new TreeMap<>());
       if (!feed.own) {
-        List<ZonePattern> wanted = new ArrayList<>(feed.state.wanted);
+        List<ZonePattern> wanted = new ArrayList<>(feed.wanted.patterns());
         behind.values().forEach(wanted::addAll);
-        feed.want(new Choice(wanted));
+        feed.wanted.choose(new Choice(wanted));
         fill(
             feed,
             byOrigin.getOrDefault(feed.origin, List.of()),
             directories.apply(feed.origin).deeds());
-        reporter.begin(feed, topology.upstream(feed.origin));
+        feed.beginSession(topology.upstream(feed.origin));
         context.transport().foundedWith(topology.upstream(feed.origin));
       }
       behind.forEach(
@@ -150,7 +143,7 @@ final class FeedFounding {
                     .findAny()
                     .map(zone -> zone.built().get())
                     .orElse(null));
-    feed.state.datedAt = now;
+    feed.heartbeat.dateIncoming(now);
     var _ = feed.list(deeds);
     byte[] root = ListedDeeds.root(feed.catalog.rootAfter(change), deeds);
     heartbeats.take(feed, new SignedHeartbeat(epoch, 1, now, root, new byte[0]), change);
@@ -182,7 +175,7 @@ final class FeedFounding {
                 Control.Mode.FOLLOW));
       }
     }
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     return new Control.Open(
         choice.patterns(), beat.epoch(), beat.number(), beat.root(), positions, false);
   }
@@ -193,15 +186,14 @@ final class FeedFounding {
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
 
-    registry.own().state.outrunBy.clear();
+    registry.own().ownList.restored();
     registry.settings.serialsHeard = new TreeSet<>();
     for (Feed feed : registry.all()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their
         // origin.
-        List<ZonePattern> patterns = new ArrayList<>(feed.state.inherited);
-        feed.subscribers.values().forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
-        feed.state.inherited = new Choice(patterns).patterns();
+        feed.wanted.inherit(
+            feed.subscribers.values().stream().flatMap(each -> each.state.patterns.stream()));
       }
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         registry.settings.orphans.add(
@@ -211,9 +203,8 @@ final class FeedFounding {
       if (!feed.own) {
         feed.endSession();
         // Sessions after the backup had numbers that it does not know.
-        feed.state.session = Math.max(feed.state.session, now);
-        feed.state.restoredAt = now;
-        feed.state.unconfirmed = true;
+        feed.session.skipPast(now);
+        feed.recovery.begin(now);
       }
     }
     for (Zone zone : context.editor().snapshot().all()) {

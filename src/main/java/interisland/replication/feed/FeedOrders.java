@@ -5,7 +5,6 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.zone.Zone;
 import java.util.List;
 import java.util.Set;
@@ -96,7 +95,7 @@ final class FeedOrders {
 
   /** Refuses unless the feed has something to adopt. */
   static Feed adoptable(@Nullable Feed feed, String origin) {
-    if (feed == null || (feed.state.offeredEpoch == SignedHeartbeat.NO_EPOCH && !feed.isForked())) {
+    if (feed == null || (!feed.offer.exists() && !feed.isForked())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no new epoch or forked history of " + origin + " has been seen here");
@@ -106,15 +105,14 @@ final class FeedOrders {
 
   void adopt(String origin) {
     Feed feed = adoptable(registry.get().find(origin), origin);
-    boolean news = feed.state.adoptedEpoch != feed.state.offeredEpoch;
-    feed.state.adoptedEpoch = feed.state.offeredEpoch;
-    for (Name apex : List.copyOf(feed.state.forkedPartials)) {
+    boolean news = feed.offer.adopt();
+    for (Name apex : List.copyOf(feed.forks.apexes())) {
       replicas.adopt(feed, apex);
       news |= feed.wants(apex);
     }
-    restart(feed, feed.state.refills.addAll(feed.state.forked) || news);
+    restart(feed, feed.refills.order(feed.forks.numbers()) || news);
     // No copy will replace a zone that was kept only for its fork.
-    feed.state.forked.stream()
+    feed.forks.numbers().stream()
         .map(feed.catalog::require)
         .filter(listing -> !feed.wants(listing.apex()))
         .toList()
@@ -127,12 +125,12 @@ final class FeedOrders {
     if (feed.own) {
       throw new Refusal(Refusal.Reason.INVALID, apex + " is this island's own zone");
     }
-    if (feed.state.forked.contains(held.listing().id())) {
+    if (feed.forks.hasNumber(held.listing().id())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the history of " + apex + " has forked: adopt " + feed.origin + " to replace it");
     }
-    restart(feed, feed.state.refills.add(held.listing().id()));
+    restart(feed, feed.refills.order(List.of(held.listing().id())));
   }
 
   void retry(Name apex) {
@@ -140,7 +138,7 @@ final class FeedOrders {
     if (!held.feed().isStopped(held.listing().id())) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " has not stopped");
     }
-    held.feed().state.failed.put(held.listing().id(), Feed.FAILURES_BEFORE_STOP - 1);
+    held.feed().failures.allowOneMore(held.listing().id());
     restart(held.feed(), true);
   }
 
@@ -167,7 +165,7 @@ final class FeedOrders {
 
   /** An order that is only repeated must not throw away the round trip that is under way. */
   private static void restart(Feed feed, boolean news) {
-    feed.state.rejection = null;
+    feed.session.clearRejection();
     if (news) {
       feed.endSession();
     }

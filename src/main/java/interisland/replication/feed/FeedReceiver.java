@@ -63,7 +63,7 @@ final class FeedReceiver {
     if (lane == SessionStream.BULK && isForDelistedZone(feed, message)) {
       return;
     }
-    if (!feed.own && !feed.origin.equals(feed.state.upstream) && wouldSkipSerials(feed, message)) {
+    if (!feed.own && !feed.session.isWith(feed.origin) && wouldSkipSerials(feed, message)) {
       feed.abandonSession();
       return;
     }
@@ -93,7 +93,7 @@ final class FeedReceiver {
     Stream<Long> copied =
         switch (message) {
           case FeedMessage.Part part ->
-              Stream.of(part.id()).filter(id -> !feed.state.copiesAsked.contains(id));
+              Stream.of(part.id()).filter(id -> !feed.reports.hasAskedForCopy(id));
           case FeedMessage.CopyEnds ends ->
               FeedMessage.items(ends.groups())
                   .filter(FeedMessage.CopyEnd::install)
@@ -104,7 +104,7 @@ final class FeedReceiver {
               FeedMessage.LastStep _ ->
               Stream.empty();
         };
-    return copied.anyMatch(id -> feed.held(id) != null && !feed.state.refills.contains(id));
+    return copied.anyMatch(id -> feed.held(id) != null && !feed.refills.isOrdered(id));
   }
 
   /** A bulk message is about one zone, whose removal may overtake it. */
@@ -154,7 +154,7 @@ final class FeedReceiver {
     }
     context.spendOnZones(drafts.size());
     context.transport().spend(encoded.edits() * EDIT_WORK);
-    byte[] check = feed.origin.equals(feed.state.upstream) ? segment.check() : new byte[0];
+    byte[] check = feed.session.isWith(feed.origin) ? segment.check() : new byte[0];
     List<Seal.Opened> seals = new ArrayList<>();
     for (FeedMessage.Sealed<FeedMessage.Run> group : segment.groups()) {
       SortedMap<Integer, byte[]> leaves = new TreeMap<>();
@@ -182,11 +182,11 @@ final class FeedReceiver {
                 context.ledger().commit(draft);
                 feed.touched.add(run.id());
                 Listing listing = feed.catalog.require(run.id());
-                if (!feed.state.unproven.has(listing.apex())) {
-                  feed.state.forked.remove(run.id());
+                if (!feed.forks.unproven().has(listing.apex())) {
+                  feed.forks.removeNumber(run.id());
                 }
                 branches.advanced(feed, listing, stamp);
-                feed.state.rejection = null;
+                feed.session.clearRejection();
 
                 Retries.applied(feed, run.id());
                 replicas.refresh(feed, listing);

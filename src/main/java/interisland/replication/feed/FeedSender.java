@@ -145,7 +145,7 @@ final class FeedSender {
   }
 
   private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
-    if (feed.state.intake != null) {
+    if (feed.incoming.isUnderWay()) {
       return; // the list is not that of any heartbeat
     }
     if (feed.own && context.suffixes().isSilent()) {
@@ -236,12 +236,12 @@ final class FeedSender {
   }
 
   private static boolean lacksList(Feed feed, FeedSubscriber subscriber) {
-    return subscriber.pipeline.listSent(subscriber) != feed.state.version;
+    return subscriber.pipeline.listSent(subscriber) != feed.heartbeat.version();
   }
 
   private Pipeline.@Nullable Plan plan(Feed feed, FeedSubscriber subscriber, boolean bulkDrained) {
     FeedSubscriber.State state = subscriber.state;
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     long listSent = subscriber.pipeline.listSent(subscriber);
     boolean signed = feed.own || beat.signature().length > 0;
     if (state.epoch != feed.epoch()) {
@@ -250,7 +250,7 @@ final class FeedSender {
           ? bulletin(feed, listSent)
           : null;
     }
-    if (listSent != feed.state.version) {
+    if (listSent != feed.heartbeat.version()) {
       // A subscriber that has heard more than we have, by another way, waits for us.
       return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
           ? bulletin(feed, listSent)
@@ -280,10 +280,10 @@ final class FeedSender {
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
     ListedDeeds deeds = feed.deeds.since(listSent);
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         List.of(),
         entries.size(),
         () -> {
@@ -325,7 +325,7 @@ final class FeedSender {
       // Its receiver could not know that a copy is of our side of a fork.
       boolean copyReady =
           spot.owesCopy()
-              && !feed.state.forked.contains(id)
+              && !feed.forks.hasNumber(id)
               && (Serving.copyFor(feed, zone, id, spot) != null
                   || hasEarlyPart(feed, zone, id, spot));
       if (copyReady) {
@@ -447,7 +447,7 @@ final class FeedSender {
     Instalment instalment = new Instalment(List.of(piece), true, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
         piece.stored().length / USUAL_COMPRESSION,
         null,
@@ -478,7 +478,7 @@ final class FeedSender {
             inOrder.stream().flatMap(each -> each.steps().stream()).toList(), backlog, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         moves,
         bytes,
         feed.own ? List.of(epoch, listed) : null,
@@ -556,7 +556,7 @@ final class FeedSender {
     if (!moves.isEmpty()) {
       return new Pipeline.Plan(
           SessionStream.QUICK,
-          feed.state.version,
+          feed.heartbeat.version(),
           moves,
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
@@ -575,14 +575,14 @@ final class FeedSender {
       moves.add(end(feed, large, kept, spot, proofs));
       return new Pipeline.Plan(
           SessionStream.BULK,
-          feed.state.version,
+          feed.heartbeat.version(),
           moves,
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
     }
 
     moves.add(new FeedCommand.Move(large, spot, spot.withPart(parts.folder(), index + 1)));
-    return new Pipeline.Plan(SessionStream.BULK, feed.state.version, moves, bytes, null);
+    return new Pipeline.Plan(SessionStream.BULK, feed.heartbeat.version(), moves, bytes, null);
   }
 
   /** Whether a copy that is still being made has a stored part that is yet to be sent. */

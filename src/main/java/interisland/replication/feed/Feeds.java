@@ -258,7 +258,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     Feed feed = deed == null ? null : registry().feeds.get(deed.holder());
     return deed != null
         && deed.since() > 0
-        && (feed == null || !feed.listed() || time <= feed.state.beat.time());
+        && (feed == null || !feed.listed() || time <= feed.heartbeat.time());
   }
 
   /** Whether a zone has come here with its suffix, and has been neither added nor given up. */
@@ -281,8 +281,8 @@ public final class Feeds implements StateModule<FeedCommand> {
     Feed feed = registry().feeds.get(origin);
     return feed != null
         && feed.listed()
-        && feed.state.intake == null
-        && feed.state.beat.time() > time
+        && !feed.incoming.isUnderWay()
+        && feed.heartbeat.time() > time
         && feed.catalog.get(apex) == null;
   }
 
@@ -290,8 +290,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   public boolean isListed(Name apex) {
     String origin = registry().topology().owner(apex);
     Feed feed = origin == null ? null : registry().feeds.get(origin);
-    return feed != null
-        && (feed.catalog.get(apex) != null || feed.state.remnants.containsKey(apex.toString()));
+    return feed != null && (feed.catalog.get(apex) != null || feed.remnants.has(apex));
   }
 
   /** Whether an island has confirmed, itself or through a hub, that it holds an own zone whole. */
@@ -307,7 +306,7 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public void forked(Name apex) {
     Feed feed = registry().follow(requireNonNull(context.zone(apex)).info().origin());
-    if (feed.state.forkedPartials.add(apex) && feed.wants(apex)) {
+    if (feed.forks.addApex(apex) && feed.wants(apex)) {
       feed.endSession();
     }
   }
@@ -318,13 +317,13 @@ public final class Feeds implements StateModule<FeedCommand> {
   public boolean isForked(Name apex) {
     Zone zone = context.zone(apex);
     Feed feed = zone == null ? null : registry().feeds.get(zone.info().origin());
-    return feed != null && feed.state.forkedPartials.contains(apex);
+    return feed != null && feed.forks.hasApex(apex);
   }
 
   /** Whether a forked replica is withheld because its origin has hidden or removed the zone. */
   public boolean isWithdrawn(Zone zone) {
     Feed feed = registry().feeds.get(zone.info().origin());
-    return feed != null && feed.state.withdrawn.contains(zone.apex());
+    return feed != null && feed.forks.isWithdrawn(zone.apex());
   }
 
   /** Whether an own zone with this apex must be, to other islands, as if it did not exist. */
@@ -434,20 +433,20 @@ public final class Feeds implements StateModule<FeedCommand> {
   }
 
   private FeedFounding founding() {
-    return new FeedFounding(context, registry(), serving, heartbeats, reporter);
+    return new FeedFounding(context, registry(), serving, heartbeats);
   }
 
   /** The origins that are followed and have been heard. Unlike the status, this walks no zones. */
   public List<Pulse> pulses() {
     return registry().feeds.values().stream()
         .filter(feed -> !feed.own && registry().topology().isIsland(feed.origin))
-        .filter(feed -> feed.state.beat.time() > 0)
+        .filter(feed -> feed.heartbeat.time() > 0)
         .map(
             feed ->
                 new Pulse(
                     feed.origin,
-                    Objects.requireNonNullElse(feed.state.upstream, feed.origin),
-                    feed.state.beat.time()))
+                    Objects.requireNonNullElse(feed.session.upstream(), feed.origin),
+                    feed.heartbeat.time()))
         .toList();
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record FetchedHeads(Context context, Replicas replicas) {
   /** Follows an opening or a widening. A hub may lack the history, so the origin is asked too. */
   static void tell(Context context, Feed feed, String upstream) {
-    if (feed.state.adoptedEpoch > feed.epoch()) {
+    if (feed.offer.adoptedEpoch() > feed.epoch()) {
       return;
     }
     feed.catalog.all().stream()
@@ -29,7 +29,7 @@ record FetchedHeads(Context context, Replicas replicas) {
         .map(heads -> new Control.Compare(feed.epoch(), heads))
         .forEach(
             question -> {
-              context.send(upstream, new Control(feed.origin, feed.state.session, question));
+              context.send(upstream, new Control(feed.origin, feed.session.number(), question));
               if (!upstream.equals(feed.origin)) {
                 context.send(feed.origin, new Control(feed.origin, 0, question));
               }
@@ -76,7 +76,7 @@ record FetchedHeads(Context context, Replicas replicas) {
   private boolean isFork(Feed feed, Control.Position head) {
     Zone zone = feed.held(head.id());
     if (zone == null
-        || feed.state.forked.contains(head.id())
+        || feed.forks.hasNumber(head.id())
         || head.sequence() < context.ledger().oldestSequence(zone.apex())) {
       return false;
     }
@@ -87,13 +87,13 @@ record FetchedHeads(Context context, Replicas replicas) {
 
   /** A replica that has moved on since was compared by the replies that moved it. */
   void diverged(Feed feed, String from, Control.Diverged answer) {
-    if (feed.own || !(from.equals(feed.origin) || from.equals(feed.state.upstream))) {
+    if (feed.own || !(from.equals(feed.origin) || feed.session.isWith(from))) {
       return;
     }
     for (Control.Position head : answer.heads()) {
       Listing listing = feed.catalog.get(head.id());
       if (listing != null && head.equals(fetched(context, feed, listing))) {
-        feed.state.forkedPartials.add(listing.apex());
+        feed.forks.addApex(listing.apex());
         replicas.stopClock(feed, listing.apex());
         feed.endSession();
       }

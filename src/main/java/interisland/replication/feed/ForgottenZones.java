@@ -2,11 +2,11 @@ package interisland.replication.feed;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.state.Inquiries;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Gatherers;
 
 /**
@@ -17,39 +17,32 @@ import java.util.stream.Gatherers;
 record ForgottenZones(Context context, Registry registry, Replicas replicas) {
   private static final long REPEAT_MS = 3_600_000;
 
-  /**
-   * What an origin was last asked, and in which hour of its heartbeats. The streams of an island
-   * that went back can lose a question or its answer, so each is repeated.
-   */
-  record Question(long session, int run, long hour, List<Name> apexes) {
-    static Question about(Feed feed, List<Name> apexes) {
-      long hour = feed.state.beat.time() / REPEAT_MS;
-      return new Question(feed.state.session, feed.timeline.last().run(), hour, apexes);
-    }
-
-    Question narrowedTo(Set<Name> open) {
-      return new Question(session, run, hour, apexes.stream().filter(open::contains).toList());
-    }
+  static Inquiries.Question questionAbout(Feed feed, List<Name> apexes) {
+    long hour = feed.heartbeat.time() / REPEAT_MS;
+    return new Inquiries.Question(feed.session.number(), feed.timeline.last().run(), hour, apexes);
   }
 
   void ask(Feed feed) {
-    Feed.State state = feed.state;
-    if (state.intake != null) {
+    if (feed.incoming.isUnderWay()) {
       return;
     }
     List<Name> shown =
-        state.forkedPartials.stream()
-            .filter(apex -> feed.keepsUnlisted(apex) && !state.withdrawn.contains(apex))
+        feed.forks.apexes().stream()
+            .filter(apex -> feed.keepsUnlisted(apex) && !feed.forks.isWithdrawn(apex))
             .toList();
-    Question question = shown.isEmpty() ? null : Question.about(feed, shown);
-    if (question != null && !question.equals(state.forgottenAsked)) {
+    if (shown.isEmpty()) {
+      feed.inquiries.resetForgotten();
+      return;
+    }
+    Inquiries.Question question = questionAbout(feed, shown);
+    if (!feed.inquiries.hasAskedForgotten(question)) {
       shown.stream()
           .map(ZonePattern::new)
           .gather(Gatherers.windowFixed(Choice.MAX_PATTERNS))
           .map(some -> new Control(feed.origin, 0, new Control.Forgotten(some)))
           .forEach(message -> context.send(feed.origin, message));
     }
-    state.forgottenAsked = question;
+    feed.inquiries.askedForgotten(question);
   }
 
   void answer(String island, List<ZonePattern> apexes) {

@@ -1,14 +1,12 @@
 package interisland.replication.feed;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.dtn.stream.Transport.Channel;
+import interisland.replication.feed.state.FormerSessions;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -18,15 +16,6 @@ import java.util.function.Supplier;
  * same way. A session has one question open at a time, and a new session asks again.
  */
 final class Handover {
-  /** What the answer to the open question will settle. */
-  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-  static final class Question {
-    /** The islands at which we have former sessions. */
-    SortedSet<String> former = new TreeSet<>();
-
-    /** The subscribers that have asked us, with their sessions. */
-    SortedMap<String, Long> askers = new TreeMap<>();
-  }
 
   private final Context context;
   private final Supplier<FeedTopology> topology;
@@ -37,10 +26,8 @@ final class Handover {
   }
 
   boolean isDue(Feed feed) {
-    Feed.State state = feed.state;
-    return state.open
-        && state.beating
-        && state.question == null
+    return feed.session.isLive()
+        && !feed.formerSessions.awaitsAnswer()
         && (!toClose(feed).isEmpty()
             || feed.subscribers.values().stream().anyMatch(each -> isReady(feed, each)));
   }
@@ -50,7 +37,7 @@ final class Handover {
    * we return, and make it drop the zones that it holds for us.
    */
   private List<String> toClose(Feed feed) {
-    return feed.state.formerSessions.keySet().stream()
+    return feed.formerSessions.islands().stream()
         .filter(
             island ->
                 !island.equals(topology.get().upstream(feed.origin))
@@ -60,13 +47,12 @@ final class Handover {
 
   /** Only after every zone has been reported. */
   void ask(Feed feed, String upstream) {
-    Question question = new Question();
+    Map<String, Long> askers = new TreeMap<>();
     feed.subscribers.values().stream()
         .filter(each -> isReady(feed, each))
-        .forEach(each -> question.askers.put(each.island, each.state.session));
-    feed.state.question = question;
-    question.former.addAll(toClose(feed));
-    send(feed, upstream, feed.state.session, new Control.Ask());
+        .forEach(each -> askers.put(each.island, each.state.session));
+    feed.formerSessions.asked(toClose(feed), askers);
+    send(feed, upstream, feed.session.number(), new Control.Ask());
   }
 
   void asked(Feed feed, FeedSubscriber subscriber) {
@@ -77,11 +63,10 @@ final class Handover {
   }
 
   void answered(Feed feed) {
-    Question question = feed.state.question;
+    FormerSessions.Question question = feed.formerSessions.answered();
     if (question == null) {
       return;
     }
-    feed.state.question = null;
     question.former.forEach(island -> close(feed, island));
     question.askers.forEach(
         (island, session) -> {
@@ -92,18 +77,8 @@ final class Handover {
         });
   }
 
-  /** An island has a stand-in for us. A question that is already open is too old to end it. */
-  static void stoodIn(Feed feed, String island, long notice) {
-    if (!island.equals(feed.state.upstream)) {
-      feed.state.formerSessions.put(island, notice);
-      if (feed.state.question != null) {
-        feed.state.question.former.remove(island);
-      }
-    }
-  }
-
   void close(Feed feed, String island) {
-    Long session = feed.state.formerSessions.remove(island);
+    Long session = feed.formerSessions.close(island);
     if (session != null) {
       send(feed, island, session, new Control.Close(false));
     }
@@ -119,7 +94,7 @@ final class Handover {
     return subscriber.state.asks
         && !subscriber.state.suspended
         && subscriber.state.epoch == feed.epoch()
-        && !subscriber.island.equals(feed.state.upstream)
+        && !feed.session.isWith(subscriber.island)
         && subscriber.cursors.rows().entrySet().stream()
             .allMatch(
                 row ->

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -61,14 +62,13 @@ final class Heartbeats {
   }
 
   void take(Feed feed, SignedHeartbeat beat, Catalog.Change change, long arrivedAt) {
-    Feed.State state = feed.state;
     boolean first = !feed.listed();
     boolean newEpoch = beat.epoch() != feed.epoch();
     Sorted sorted = letGo(feed, newEpoch, change);
-    state.beat = beat;
-    feed.catalog.apply(change, ++state.version);
+    feed.heartbeat.take(beat);
+    feed.catalog.apply(change, feed.heartbeat.version());
 
-    long oldestSent = state.version;
+    long oldestSent = feed.heartbeat.version();
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       if (newEpoch) {
         if (takesAnyEpoch(subscriber)) {
@@ -86,12 +86,12 @@ final class Heartbeats {
     }
     feed.catalog.forgetDelisted(oldestSent);
     if (feed.own) {
-      state.beatAt = Moment.of(context.replica().time(), context.replica());
+      feed.heartbeat.noteMadeAfter(Moment.of(context.replica().time(), context.replica()));
     } else {
       sorted.gone.forEach(old -> remove(feed, sorted, old, feed.catalog.get(old.apex()), newEpoch));
       vouch(feed, beat, arrivedAt);
       show(feed, sorted.added, sorted.moved);
-      confirmRestore(feed, state.beatAt.time());
+      confirmRestore(feed, feed.heartbeat.madeAfter().time());
       branches.review(feed);
       if (first) {
         listener.listed(feed.origin);
@@ -109,7 +109,7 @@ final class Heartbeats {
       Feed feed, long epoch, Catalog.Change slice, Function<Name, @Nullable Listing> successors) {
     Sorted sorted = letGo(feed, epoch != feed.epoch(), slice);
     List<Long> gone = sorted.gone.stream().map(Listing::id).toList();
-    feed.catalog.apply(new Catalog.Change(sorted.moved, gone), feed.state.version + 1);
+    feed.catalog.apply(new Catalog.Change(sorted.moved, gone), feed.heartbeat.nextVersion());
     for (Listing old : sorted.gone) {
       Listing successor = successors.apply(old.apex());
       // Its names would otherwise be answered from the zone above until the successor is entered.
@@ -130,7 +130,7 @@ final class Heartbeats {
         slice.stream().filter(listing -> feed.catalog.get(listing.id()) == null).toList();
     List<Listing> moved =
         slice.stream().filter(listing -> feed.catalog.get(listing.id()) != null).toList();
-    feed.catalog.apply(new Catalog.Change(added, List.of()), feed.state.version + 1);
+    feed.catalog.apply(new Catalog.Change(added, List.of()), feed.heartbeat.nextVersion());
     for (FeedSubscriber subscriber : feed.subscribers.values()) {
       boolean joins = subscriber.state.epoch != epoch && takesAnyEpoch(subscriber);
       if (joins || subscriber.state.epoch == epoch) {
@@ -146,13 +146,13 @@ final class Heartbeats {
   void vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
     StateContext replica = context.replica();
     // A heartbeat is no older than the one before it.
-    long last = replica.time() - feed.state.beatAt.ageMs(replica);
-    long earliest = Math.max(0, Math.max(feed.state.datedAt, last));
-    feed.state.beatAt = Moment.of(earliest, replica);
+    long last = replica.time() - feed.heartbeat.madeAfter().ageMs(replica);
+    long earliest = Math.max(0, Math.max(feed.heartbeat.incomingDate(), last));
+    feed.heartbeat.noteMadeAfter(Moment.of(earliest, replica));
     long stated = Math.min(beat.time(), earliest);
     long time = topology.get().believed(feed.origin, stated, arrivedAt);
     context.editor().setConfirmedAt(feed.origin, time);
-    feed.state.aheadMs = Math.max(0, beat.time() - time);
+    feed.heartbeat.compareClocks(beat.time(), time);
   }
 
   /** One that has no list, and was sent none, takes its first without an operator's order. */
@@ -187,14 +187,14 @@ final class Heartbeats {
     }
     List<FeedSubscriber> served = feed.served();
     for (Listing old : sorted.gone) {
-      if (keepsForks && feed.hasForgotten(old.id())) {
+      if (keepsForks && feed.incoming.hasForgotten(old.id())) {
         sorted.forgotten.add(old);
       }
       if (keepsForks && isOnlyCopy(feed, old, sorted.forgotten.contains(old))) {
         // It may be the only copy of its changes, so it is set aside.
-        feed.state.forkedPartials.add(old.apex());
+        feed.forks.addApex(old.apex());
         if (!sorted.forgotten.contains(old) && Branches.onlyLacksStamp(feed, old)) {
-          feed.state.doubted.put(old.apex(), old);
+          feed.forks.doubt(old);
         }
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
       }
@@ -208,8 +208,8 @@ final class Heartbeats {
    * Whether a replica that leaves the list has anything that its origin did not know it gave up.
    */
   private boolean isOnlyCopy(Feed feed, Listing leaving, boolean forgotten) {
-    if (feed.state.forked.contains(leaving.id())) {
-      return !feed.state.refills.contains(leaving.id());
+    if (feed.forks.hasNumber(leaving.id())) {
+      return !feed.refills.isOrdered(leaving.id());
     }
     Zone zone = context.zone(leaving.apex());
     return forgotten
@@ -225,7 +225,7 @@ final class Heartbeats {
       Feed feed, Sorted sorted, Listing old, @Nullable Listing successor, boolean newEpoch) {
     Name apex = old.apex();
     Zone zone = context.zone(apex);
-    if (sorted.forgotten.contains(old) && feed.state.forkedPartials.contains(apex)) {
+    if (sorted.forgotten.contains(old) && feed.forks.hasApex(apex)) {
       replicas.stopClock(feed, apex);
       Branches.note(feed, apex, Stamp.START); // the list has judged it, whatever a reply said
       return false;
@@ -254,13 +254,8 @@ final class Heartbeats {
   }
 
   private void confirmRestore(Feed feed, long time) {
-    Feed.State state = feed.state;
-    // A clock that was ahead at the restore has been set right, and the restore is still past.
-    state.restoredAt = Math.min(state.restoredAt, context.replica().time());
-    if (state.unconfirmed && time >= state.restoredAt) {
+    if (feed.recovery.confirm(time, context.replica().time())) {
       // The origin's heads after the restore are no older than anything shown before it.
-      state.unconfirmed = false;
-      state.recovering = true;
       for (long id : feed.holdings.keys()) {
         Holding holding = requireNonNull(feed.holdings.get(id));
         Listing listing = requireNonNull(feed.catalog.get(id));
@@ -274,7 +269,10 @@ final class Heartbeats {
       }
     }
     // A withdrawn zone may be listed again, and is then behind.
-    state.recovering =
-        state.recovering && (!state.withdrawn.isEmpty() || feed.behind().findAny().isPresent());
+    if (feed.recovery.isCatchingUp()
+        && feed.forks.withdrawn().isEmpty()
+        && feed.behind().findAny().isEmpty()) {
+      feed.recovery.caughtUp();
+    }
   }
 }

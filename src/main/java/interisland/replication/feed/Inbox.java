@@ -6,6 +6,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.dtn.stream.Echo;
+import interisland.replication.feed.state.Intake;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -47,25 +48,21 @@ final class Inbox {
   }
 
   void receive(Feed feed, SessionStream lane, FeedEnvelope envelope, byte[] streamMessage) {
-    Feed.State state = feed.state;
-    long number = state.messagesReceived[lane.index]++;
-    if (!envelope.more()) {
-      state.messagesComplete[lane.index] = number + 1;
-    }
-    if (number == state.messagesApplied[lane.index]
-        && state.intake == null
+    long number = feed.lanes.receive(lane, envelope.more());
+    if (number == feed.lanes.applied(lane)
+        && !feed.incoming.isUnderWay()
         && !envelope.more()
         && !isHeavy(lane, envelope)
         && isDue(feed, lane, envelope)) {
-      state.messagesApplied[lane.index]++;
+      feed.lanes.advance(lane);
       date(feed, envelope);
       apply(feed, lane, envelope.body());
       lookAhead(feed);
       return;
     }
     context.store().put(key(feed, lane, number), streamMessage);
-    state.parkedBytes += streamMessage.length;
-    if (state.parkedBytes > MAX_PARKED_BYTES) {
+    feed.lanes.park(streamMessage.length);
+    if (feed.lanes.parkedBytes() > MAX_PARKED_BYTES) {
       reject(feed, "more than " + MAX_PARKED_BYTES + " bytes are waiting for other messages");
       return;
     }
@@ -85,26 +82,25 @@ final class Inbox {
 
   /** Takes a {@link BareHeartbeat}, unless earlier messages are still to be applied. */
   void pulse(Feed feed, FeedEnvelope envelope) {
-    Feed.State state = feed.state;
-    int lane = SessionStream.QUICK.index;
-    if (state.intake != null || state.messagesApplied[lane] < state.messagesReceived[lane]) {
+    if (feed.incoming.isUnderWay() || feed.lanes.hasUnapplied(SessionStream.QUICK)) {
       return;
     }
-    String upstream = requireNonNull(state.upstream);
+    String upstream = requireNonNull(feed.session.upstream());
     date(feed, envelope);
     attempt(
         feed,
         null,
         () -> receiver.apply(feed, SessionStream.QUICK, BareHeartbeat.read(envelope.body())));
-    if (Echo.isDoubted(state.beat.time(), state.datedAt, context.replica())) {
+    if (Echo.isDoubted(feed.heartbeat.time(), feed.heartbeat.incomingDate(), context.replica())) {
       context.transport().renewEcho(upstream);
     }
   }
 
   /** For the leader: the lane whose first parked message should be applied now. */
   @Nullable SessionStream toResume(Feed feed) {
-    if (feed.state.intake != null) {
-      return bulletins.isRipe(feed, feed.state.intake) ? SessionStream.QUICK : null;
+    Intake intake = feed.incoming.intake();
+    if (intake != null) {
+      return bulletins.isRipe(feed, intake) ? SessionStream.QUICK : null;
     }
     lookAhead(feed);
     if (ready(feed, SessionStream.QUICK) != null) {
@@ -115,7 +111,7 @@ final class Inbox {
   }
 
   void resume(Feed feed, SessionStream lane) {
-    Intake intake = feed.state.intake;
+    Intake intake = feed.incoming.intake();
     if (intake != null) {
       attempt(feed, null, () -> bulletins.step(feed, intake));
       lookAhead(feed);
@@ -128,8 +124,8 @@ final class Inbox {
     date(feed, first);
     ByteWriter message = new ByteWriter();
     for (int messages = gather(feed, lane, message); messages > 0; messages--) {
-      long number = feed.state.messagesApplied[lane.index]++;
-      feed.state.parkedBytes -= parked(feed, lane, number).length;
+      long number = feed.lanes.advance(lane);
+      feed.lanes.unpark(parked(feed, lane, number).length);
       context.store().delete(key(feed, lane, number));
     }
     apply(feed, lane, message.toBytes());
@@ -150,8 +146,7 @@ final class Inbox {
 
   /** Begins on the next bulk message, if it is heavy and due. This changes no replicated state. */
   private void lookAhead(Feed feed) {
-    Place place =
-        new Place(feed, feed.state.session, feed.state.messagesApplied[SessionStream.BULK.index]);
+    Place place = new Place(feed, feed.session.number(), feed.lanes.applied(SessionStream.BULK));
     if (place.equals(anticipated.get(feed.origin))) {
       return;
     }
@@ -173,20 +168,19 @@ final class Inbox {
   /** The first message of a lane's first parked message, if that can be applied now. */
   private @Nullable FeedEnvelope ready(Feed feed, SessionStream lane) {
     FeedEnvelope first = firstParked(feed, lane);
-    return first != null && feed.state.intake == null && isDue(feed, lane, first) ? first : null;
+    return first != null && !feed.incoming.isUnderWay() && isDue(feed, lane, first) ? first : null;
   }
 
   private @Nullable FeedEnvelope firstParked(Feed feed, SessionStream lane) {
-    long next = feed.state.messagesApplied[lane.index];
-    if (next >= feed.state.messagesComplete[lane.index]) {
+    if (!feed.lanes.isNextComplete(lane)) {
       return null;
     }
-    return FeedEnvelope.decode(parked(feed, lane, next));
+    return FeedEnvelope.decode(parked(feed, lane, feed.lanes.applied(lane)));
   }
 
   /** Joins the lane's first parked message, and gives the number of its messages. */
   private int gather(Feed feed, SessionStream lane, ByteWriter message) {
-    long first = feed.state.messagesApplied[lane.index];
+    long first = feed.lanes.applied(lane);
     for (int messages = 1; ; messages++) {
       FeedEnvelope envelope = FeedEnvelope.decode(parked(feed, lane, first + messages - 1));
       message.raw(envelope.body());
@@ -205,11 +199,13 @@ final class Inbox {
   /** A heartbeat that comes undated is as old as any. */
   private void date(Feed feed, FeedEnvelope envelope) {
     FeedEnvelope.Dating dating = envelope.dating();
-    feed.state.datedAt =
+    feed.heartbeat.dateIncoming(
         dating == null
             ? 0
-            : context.transport().writtenAfter(requireNonNull(feed.state.upstream), dating.echo())
-                - dating.ageMs();
+            : context
+                    .transport()
+                    .writtenAfter(requireNonNull(feed.session.upstream()), dating.echo())
+                - dating.ageMs());
   }
 
   private void apply(Feed feed, SessionStream lane, byte[] bytes) {
@@ -265,13 +261,13 @@ final class Inbox {
 
   /** Later messages build on the one that failed, so only a new session can go on. */
   static void reject(Feed feed, String reason) {
-    feed.state.rejection =
-        "a message from " + feed.state.upstream + " was rejected, because " + reason;
+    feed.session.noteRejection(
+        "a message from " + feed.session.upstream() + " was rejected, because " + reason);
     feed.abandonSession();
   }
 
   private static boolean isDue(Feed feed, SessionStream lane, FeedEnvelope envelope) {
-    return envelope.after() <= feed.state.messagesApplied[lane.other().index];
+    return envelope.after() <= feed.lanes.applied(lane.other());
   }
 
   private byte[] parked(Feed feed, SessionStream lane, long number) {

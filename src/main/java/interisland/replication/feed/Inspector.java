@@ -76,7 +76,7 @@ final class Inspector {
     for (Listing listing : feed.catalog.all()) {
       Zone zone = feed.held(listing.id());
       held += zone == null ? 0 : zone.head().sequence();
-      boolean forked = feed.state.forked.contains(listing.id());
+      boolean forked = feed.forks.hasNumber(listing.id());
       if (zone == null && listing.shape().whole() && feed.takes(listing.apex())) {
         behind.add(new FeedStatus.Lag(listing.apex(), null, listing.sequence(), false));
       } else if (zone != null && (forked || zone.head().sequence() < listing.sequence())) {
@@ -85,19 +85,18 @@ final class Inspector {
         transactions += Math.max(0, listing.sequence() - zone.head().sequence());
       }
     }
-    Feed.State state = feed.state;
     return new FeedStatus.Origin(
         feed.origin,
-        Objects.requireNonNullElse(state.upstream, topology.upstream(feed.origin)),
+        Objects.requireNonNullElse(feed.session.upstream(), topology.upstream(feed.origin)),
         feed.epoch(),
-        state.beat.time(),
+        feed.heartbeat.time(),
         feed.catalog.size(),
         feed.holdings.rows().size(),
         behind.size(),
         held,
         transactions,
-        feed.copies.stagedBytes() + state.parkedBytes,
-        orNull(state.offeredEpoch),
+        feed.copies.stagedBytes() + feed.lanes.parkedBytes(),
+        orNull(feed.offer.epoch()),
         behind.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList());
   }
 
@@ -202,12 +201,11 @@ final class Inspector {
       now.keySet().removeIf(key -> !key.kind().equals(AlarmKind.HISTORY_HELD));
     }
     for (Feed feed : registry.feeds.values()) {
-      Feed.State state = feed.state;
       String adopt =
           "run `interisland adopt "
               + feed.origin
               + "`; with --dry-run it only says what would be lost";
-      if (state.offeredEpoch > Math.max(feed.epoch(), state.adoptedEpoch)) {
+      if (feed.offer.awaitsAdoption(feed.epoch())) {
         now.put(
             new Key(AlarmKind.NEW_EPOCH, feed.origin),
             feed.origin
@@ -218,30 +216,27 @@ final class Inspector {
       if (feed.isForked()) {
         now.put(
             new Key(AlarmKind.FORKED_HISTORY, feed.origin),
-            feed.forks().count()
+            feed.forkedZones().count()
                 + " zone(s), among them "
-                + feed.forks().findFirst().orElseThrow()
+                + feed.forkedZones().findFirst().orElseThrow()
                 + ", have another history at "
-                + state.upstream
+                + feed.session.upstream()
                 + " than here. They are served as they were and grow stale"
-                + (state.withdrawn.isEmpty()
+                + (feed.forks.withdrawn().isEmpty()
                     ? ""
                     : ", but those that the origin has hidden or removed can only be exported")
                 + ". To take the origin's, "
                 + adopt);
-      } else if (state.rejection != null) {
+      } else if (feed.session.rejection() != null) {
         now.put(
             new Key(AlarmKind.FEED_REJECTED, feed.origin),
-            state.rejection
+            feed.session.rejection()
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
       }
       checkStopped(feed, now);
-      state.outrunBy.forEach(island -> raiseRolledBack(context, island));
-      if (!feed.own
-          && (state.unconfirmed || state.recovering)
-          && feed.listed()
-          && holdsNames(feed, measure)) {
+      feed.ownList.outrunBy().forEach(island -> raiseRolledBack(context, island));
+      if (!feed.own && feed.recovery.isUnderWay() && feed.listed() && holdsNames(feed, measure)) {
         now.put(
             new Key(AlarmKind.WITHHELD, feed.origin),
             "this island was restored, and the zones of "
@@ -268,7 +263,7 @@ final class Inspector {
 
   /** A long list is searched for partial replicas only at a measure. */
   private boolean holdsNames(Feed feed, boolean measure) {
-    if (feed.state.unconfirmed && !feed.holdings.rows().isEmpty()) {
+    if (feed.recovery.isUnconfirmed() && !feed.holdings.rows().isEmpty()) {
       return true;
     }
     if (!measure && feed.catalog.size() > MAX_ZONES_MEASURED) {
@@ -310,7 +305,7 @@ final class Inspector {
               .formatted(
                   stopped.size(),
                   feed.catalog.require(stopped.getFirst()).apex(),
-                  feed.state.failure));
+                  feed.failures.lastReason()));
     }
   }
 
@@ -320,11 +315,11 @@ final class Inspector {
         !feed.own
             && topology.isIsland(feed.origin)
             && !feed.isForked()
-            && feed.state.offeredEpoch <= Math.max(feed.epoch(), feed.state.adoptedEpoch)
+            && !feed.offer.awaitsAdoption(feed.epoch())
             && (!feed.listed()
-                || !feed.state.refills.isEmpty()
-                || !feed.state.withdrawn.isEmpty()
-                || !feed.state.doubted.isEmpty()
+                || !feed.refills.isEmpty()
+                || !feed.forks.withdrawn().isEmpty()
+                || !feed.forks.doubted().isEmpty()
                 || origin(feed, topology).zonesBehind() > feed.stopped().size());
     if (waits) {
       stalls.waiting(

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.state.Trail;
 import interisland.replication.feed.wire.Cursor;
 import interisland.zone.delta.Series;
 import interisland.zone.journal.Step;

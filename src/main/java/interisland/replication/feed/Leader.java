@@ -90,10 +90,10 @@ final class Leader {
         if (new Retries(context).isDue(feed)) {
           propose(new FeedCommand.RetryStopped(feed.origin), () -> {});
         }
-        if (feed.state.remnantsDue) {
+        if (feed.remnants.isClearingDue()) {
           propose(new FeedCommand.ClearRemnants(feed.origin), () -> {});
         }
-        if (feed.state.parkedBytes > 0 || feed.state.intake != null) {
+        if (feed.lanes.parkedBytes() > 0 || feed.incoming.isUnderWay()) {
           wake(feed);
         }
         resume(feed.origin);
@@ -129,7 +129,7 @@ final class Leader {
         context.atLeast(
             Math.min(usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
             SHORTEST_BEAT_PAUSE_REAL_MS);
-    return (context.since(own.state.beat.time()) >= pause || hasSlotCome(own, pause))
+    return (context.since(own.heartbeat.time()) >= pause || hasSlotCome(own, pause))
         && own.subscribers.keySet().stream()
             .anyMatch(island -> context.transport().room(island, Transport.Channel.DELTA) > 0);
   }
@@ -146,7 +146,7 @@ final class Leader {
     }
     long slot = self.number() / SITES_A_SLOT % SLOTS * pause / SLOTS;
     return Math.floorDiv(context.replica().clock().now() - slot, pause)
-        > Math.floorDiv(own.state.beat.time() - slot, pause);
+        > Math.floorDiv(own.heartbeat.time() - slot, pause);
   }
 
   private void propose(FeedCommand command, Runnable then) {

@@ -101,7 +101,7 @@ final class Moves {
         } else {
           replicas.remove(feed, zone.apex());
         }
-      } else if (listing != null && feed.state.withdrawn.contains(zone.apex())) {
+      } else if (listing != null && feed.forks.isWithdrawn(zone.apex())) {
         replicas.place(feed, listing);
       }
     }
@@ -122,22 +122,22 @@ final class Moves {
     if (listing == null || feed.held(listing.id()) == null) {
       return feed.isSetAside(apex);
     }
-    if (feed.state.forked.contains(listing.id())) {
-      return !feed.state.refills.contains(listing.id());
+    if (feed.forks.hasNumber(listing.id())) {
+      return !feed.refills.isOrdered(listing.id());
     }
     // A restored island's replica is only its backup's, and one that the deed names has lost
     // nothing.
     Papers.Promise promise = registry.tenures.awaited().get(apex);
     boolean dispensable =
-        feed.state.unconfirmed || (promise != null && promise.matches(zone.head().digest()));
-    return (feed.state.withdrawn.contains(apex) || !dispensable)
+        feed.recovery.isUnconfirmed() || (promise != null && promise.matches(zone.head().digest()));
+    return (feed.forks.isWithdrawn(apex) || !dispensable)
         && registry.topology().isIsland(feed.origin)
         && (feed.wants(apex) || ZonePattern.anyMatches(registry.settings.patterns, apex));
   }
 
   /** Drops the replicas that were kept, once nobody wants them or their origin is gone. */
   void dropUnwanted(Replicas replicas, Feed feed) {
-    for (Name apex : List.copyOf(feed.state.withdrawn)) {
+    for (Name apex : List.copyOf(feed.forks.withdrawn())) {
       Listing listing = feed.catalog.get(apex);
       if (listing != null && !replicas.isEntitled(feed, apex) && !keeps(context.zone(apex))) {
         replicas.place(feed, listing);

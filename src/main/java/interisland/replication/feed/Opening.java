@@ -16,7 +16,6 @@ import java.util.TreeSet;
  */
 final class Opening {
   private final Feed feed;
-  private final Feed.State state;
 
   /** The zones of which no transaction may be sent. */
   private final SortedSet<Long> unwanted = new TreeSet<>();
@@ -24,13 +23,12 @@ final class Opening {
   private Opening(Feed feed) {
 
     this.feed = feed;
-    state = feed.state;
   }
 
   /** The messages that open the session which has just begun on our side. */
   static List<Control.Open> of(Context context, Feed feed) {
     Opening opening = new Opening(feed);
-    if (feed.state.adoptedEpoch <= feed.epoch()) {
+    if (feed.offer.adoptedEpoch() <= feed.epoch()) {
       feed.catalog.all().stream()
           .filter(listing -> feed.declines(listing) || feed.isStopped(listing.id()))
           .forEach(listing -> opening.unwanted.add(listing.id()));
@@ -39,9 +37,10 @@ final class Opening {
   }
 
   private List<Control.Open> messages() {
-    if (state.adoptedEpoch > feed.epoch()) {
+    if (feed.offer.adoptedEpoch() > feed.epoch()) {
       return List.of(
-          new Control.Open(state.wanted, state.adoptedEpoch, 0, new byte[0], List.of(), false));
+          new Control.Open(
+              feed.wanted.patterns(), feed.offer.adoptedEpoch(), 0, new byte[0], List.of(), false));
     }
     List<Control.Position> positions = positions();
     List<Control.Open> messages = new ArrayList<>();
@@ -49,10 +48,10 @@ final class Opening {
       int end = Math.min(positions.size(), start + Control.MAX_POSITIONS);
       messages.add(
           new Control.Open(
-              state.wanted,
+              feed.wanted.patterns(),
               feed.epoch(),
-              state.beat.number(),
-              state.beat.root(),
+              feed.heartbeat.signed().number(),
+              feed.heartbeat.signed().root(),
               positions.subList(start, end),
               end < positions.size()));
     }
@@ -63,7 +62,7 @@ final class Opening {
     List<Control.Position> positions = new ArrayList<>();
     for (long id : feed.holdings.keys()) {
       Zone zone = feed.held(id);
-      if (zone != null && !(state.refills.contains(id) && state.forked.contains(id))) {
+      if (zone != null && !(feed.refills.isOrdered(id) && feed.forks.hasNumber(id))) {
         positions.add(
             new Control.Position(
                 id, zone.head().sequence(), Control.Position.check(id, zone.head()), mode(id)));
@@ -78,15 +77,15 @@ final class Opening {
   }
 
   private Control.Mode mode(long id) {
-    if (state.refills.contains(id)) {
+    if (feed.refills.isOrdered(id)) {
       return Control.Mode.REFILL;
     }
-    if (state.forked.contains(id)) {
+    if (feed.forks.hasNumber(id)) {
       return Control.Mode.FORKED;
     }
     if (feed.isStopped(id)) {
       return Control.Mode.PAUSE;
     }
-    return state.failed.containsKey(id) ? Control.Mode.APART : Control.Mode.FOLLOW;
+    return feed.failures.zones().contains(id) ? Control.Mode.APART : Control.Mode.FOLLOW;
   }
 }

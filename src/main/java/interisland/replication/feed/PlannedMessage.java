@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.wire.Context;
 import java.util.List;
 import java.util.SortedMap;
@@ -59,7 +60,7 @@ final class PlannedMessage {
       }
       subscriber.pipeline.drafts.add(this);
     }
-    Moment beatAt = plan.listTo() == listFrom ? null : feed.state.beatAt;
+    Moment beatAt = plan.listTo() == listFrom ? null : feed.heartbeat.madeAfter();
     Function<byte[], FeedCommand.Send> send =
         message ->
             new FeedCommand.Send(

@@ -112,7 +112,7 @@ final class Publisher {
   void changed(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
     if (listing != null && !listing.hasMoved()) {
-      own.state.unlisted.add(listing.id());
+      own.ownList.outdate(listing.id());
       own.touched.add(listing.id());
     } else if (staysHome(apex)) {
       unreleased.add(apex);
@@ -150,15 +150,15 @@ final class Publisher {
       own.catalog.all().forEach(listing -> replaced.add(listing.apex()));
       context.editor().snapshot().all().forEach(zone -> replaced(own, zone.apex()));
     }
-    if (context.replica().time() < own.state.beat.time()) {
+    if (context.replica().time() < own.heartbeat.time()) {
       // The clock was set back, so a listed confirmation may lie in the future.
       own.catalog.all().stream()
           .filter(old -> !old.hasMoved() && old.confirmedAt() > context.replica().time())
-          .forEach(old -> own.state.unlisted.add(old.id()));
+          .forEach(old -> own.ownList.outdate(old.id()));
     }
     List<Listing> listed = new ArrayList<>();
     List<Long> delisted = new ArrayList<>();
-    for (long id : own.state.unlisted) {
+    for (long id : own.ownList.outdated()) {
       Listing old = requireNonNull(own.catalog.get(id));
       if (!replaced.contains(old.apex())) {
         Listing now = listing(id, requireNonNull(ownZone(old.apex())));
@@ -167,7 +167,7 @@ final class Publisher {
         }
       }
     }
-    long firstZone = own.state.lastZoneId + 1;
+    long firstZone = own.ownList.lastZoneId() + 1;
     for (Name apex : replaced) {
       Listing old = own.catalog.get(apex);
       if (old != null) {
@@ -175,27 +175,29 @@ final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
-        listed.add(listing(++own.state.lastZoneId, zone));
+        listed.add(listing(own.ownList.newZoneId(), zone));
       } else if (needsMark(apex)) {
-        long id = ++own.state.lastZoneId;
+        long id = own.ownList.newZoneId();
         long now = context.replica().time();
         listed.add(Listing.markAt(id, apex, epoch, now));
       }
     }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
-    long number = own.state.beat.number() + 1;
+    long number = own.heartbeat.signed().number() + 1;
     Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
     var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
     byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.deeds.get());
     byte[] root = own.timeline.rootWith(listRoot, news);
     own.timeline.take(
-        news, Math.max(context.replica().time(), own.timeline.heard()), own.state.version + 1);
+        news,
+        Math.max(context.replica().time(), own.timeline.heard()),
+        own.heartbeat.nextVersion());
     heartbeats.take(
         own,
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),
         change);
-    own.state.unlisted.clear();
+    own.ownList.allListed();
   }
 
   private Listing listing(long id, Zone zone) {

@@ -10,13 +10,13 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.replication.feed.state.FeedRow;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -105,7 +105,7 @@ final class Registry {
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
     hidden = new Choice(settings.hidden);
     lineages = new Lineages(context.store());
-    SortedMap<String, Feed.State> states = new TreeMap<>();
+    SortedMap<String, FeedRow> rows = new TreeMap<>();
     byte[] prefix = FeedTable.FEEDS.key().toBytes();
     context
         .store()
@@ -114,11 +114,10 @@ final class Registry {
             (key, value) -> {
               String origin =
                   new ByteReader(Arrays.copyOfRange(key, prefix.length, key.length)).text();
-              states.put(origin, Cbor.decode(value, Feed.State.class));
+              rows.put(origin, Cbor.decode(value, FeedRow.class));
               return true;
             });
-    states.forEach(
-        (origin, state) -> feeds.put(origin, new Feed(context, lineages, origin, state)));
+    rows.forEach((origin, row) -> feeds.put(origin, new Feed(context, lineages, origin, row)));
     tenures = new Tenures(context, this, settings.tenures);
     claims = new Claims(context, this, listener);
     moves = new Moves(context, this, listener);
@@ -140,9 +139,10 @@ final class Registry {
   Feed follow(String origin) {
     Feed feed = feeds.get(origin);
     if (feed == null) {
-      feed = new Feed(context, lineages, origin, new Feed.State());
-      feed.state.restoredAt = settings.restoredAt;
-      feed.state.unconfirmed = settings.restoredAt != 0;
+      feed = new Feed(context, lineages, origin, new FeedRow());
+      if (settings.restoredAt != 0) {
+        feed.recovery.begin(settings.restoredAt);
+      }
       feeds.put(origin, feed);
       unreconciled.add(origin);
     }
@@ -262,9 +262,10 @@ final class Registry {
 
   /** Ends what only stood in for subscribers, once it has done its job. */
   private void dropPlaceholders(Feed feed) {
-    Feed.State state = feed.state;
-    if (!state.inherited.isEmpty() && state.open && state.beating && !state.unconfirmed) {
-      state.inherited = List.of();
+    if (!feed.wanted.inherited().isEmpty()
+        && feed.session.isLive()
+        && !feed.recovery.isUnconfirmed()) {
+      feed.wanted.dropInherited();
       changed(feed.origin);
     }
 
@@ -280,30 +281,30 @@ final class Registry {
   /** Nobody would take a copy that a retired key sealed, so it is made again when one is owed. */
   private static void noteKeys(Feed feed, @Nullable Party origin) {
     List<String> keys = origin == null ? List.of() : origin.keys();
-    if (!keys.containsAll(feed.state.keys)) {
+    if (feed.keys.isAnyRetired(keys)) {
       feed.touched.addAll(feed.copies.dropAllKept());
     }
-    if (!feed.own && !feed.state.keys.isEmpty() && Collections.disjoint(keys, feed.state.keys)) {
+    if (!feed.own && feed.keys.areAllRetired(keys)) {
       feed.endSession(); // it was rebuilt or restored, and may not know that we follow it
     }
-    feed.state.keys = keys;
+    feed.keys.see(keys);
   }
 
   private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
     List<ZonePattern> patterns = new ArrayList<>(ours);
-    patterns.addAll(feed.state.inherited);
+    patterns.addAll(feed.wanted.inherited());
     String upstream = topology().upstream(feed.origin);
     feed.subscribers.values().stream()
         .filter(subscriber -> !subscriber.island.equals(upstream))
         .forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
     Choice wanted = new Choice(patterns);
-    if (wanted.patterns().equals(feed.state.wanted)) {
+    if (wanted.patterns().equals(feed.wanted.patterns())) {
       return;
     }
-    boolean onlyWider = new HashSet<>(wanted.patterns()).containsAll(feed.state.wanted);
-    feed.want(wanted);
+    boolean onlyWider = new HashSet<>(wanted.patterns()).containsAll(feed.wanted.patterns());
+    feed.wanted.choose(wanted);
     if (onlyWider) {
-      feed.state.widened = true;
+      feed.session.widen();
       if (feed.catalog.all().stream().anyMatch(feed::declines)) {
         feed.endSession(); // only an opening can tell the upstream not to send it
       }

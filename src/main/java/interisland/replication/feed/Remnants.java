@@ -1,10 +1,10 @@
 package interisland.replication.feed;
 
 import interisland.dns.Name;
+import interisland.replication.feed.state.RemnantList.Heir;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 record Remnants(Context context, Replicas replicas) {
   private static final int FEW = 64;
 
-  /** The zone above, by its number, and the sequence that it must reach. */
-  record Heir(long id, long sequence) {
-    /** While a long list is being taken. */
-    static final Heir UNKNOWN = new Heir(0, 0);
-  }
-
   /** After the replica of a zone that is no longer listed has been removed. */
   void leave(Feed feed, Listing gone, boolean newEpoch) {
     Name apex = gone.apex();
@@ -32,9 +26,9 @@ record Remnants(Context context, Replicas replicas) {
       return;
     }
     Heir heir =
-        feed.state.intake == null ? awaited(context, feed, apex, Heir.UNKNOWN) : Heir.UNKNOWN;
+        feed.incoming.isUnderWay() ? Heir.UNKNOWN : awaited(context, feed, apex, Heir.UNKNOWN);
     if (heir != null) {
-      feed.state.remnants.put(apex.toString(), heir);
+      feed.remnants.add(apex, heir);
       replicas.makePartial(feed, gone, 0);
     }
   }
@@ -53,41 +47,29 @@ record Remnants(Context context, Replicas replicas) {
 
   /** At the end of a log entry, removes those that are no longer needed, if they are few. */
   void review(Feed feed) {
-    if (!feed.state.remnants.isEmpty() && feed.state.intake == null) {
-      List<Name> spent = spent(feed);
-      feed.state.remnantsDue = spent.size() > FEW;
-      if (!feed.state.remnantsDue) {
-        spent.forEach(apex -> remove(feed, apex));
-      }
+    List<Name> spent =
+        feed.remnants.isEmpty() || feed.incoming.isUnderWay() ? List.of() : spent(feed);
+    feed.remnants.setClearingDue(spent.size() > FEW);
+    if (!feed.remnants.isClearingDue()) {
+      spent.forEach(apex -> remove(feed, apex));
     }
-    feed.state.remnantsDue &= !feed.state.remnants.isEmpty() && feed.state.intake == null;
   }
 
   /** Removes a slice of many. */
   void clear(Feed feed) {
-    if (feed.state.intake == null) {
+    if (!feed.incoming.isUnderWay()) {
       spent(feed).stream().limit(ToldList.ZONES_A_SLICE - FEW).forEach(apex -> remove(feed, apex));
     }
   }
 
-  /** Brings their heirs up to date, and forgets those whose zones are listed again. */
+  /** The remnants that are no longer needed. A remnant whose zone is listed again is forgotten. */
   private List<Name> spent(Feed feed) {
-    List<Name> spent = new ArrayList<>();
-    feed.state.remnants.keySet().removeIf(key -> feed.catalog.get(Name.of(key)) != null);
-    for (var remnant : feed.state.remnants.entrySet()) {
-      Name apex = Name.of(remnant.getKey());
-      Heir heir = awaited(context, feed, apex, remnant.getValue());
-      if (heir == null) {
-        spent.add(apex);
-      } else {
-        remnant.setValue(heir);
-      }
-    }
-    return spent;
+    feed.remnants.removeIf(apex -> feed.catalog.get(apex) != null);
+    return feed.remnants.review((apex, heir) -> awaited(context, feed, apex, heir));
   }
 
   private void remove(Feed feed, Name apex) {
-    feed.state.remnants.remove(apex.toString());
+    feed.remnants.remove(apex);
     replicas.remove(feed, apex);
   }
 

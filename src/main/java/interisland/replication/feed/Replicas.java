@@ -45,14 +45,12 @@ final class Replicas {
     long bound =
         feed.catalog.all().stream().mapToLong(each -> each.shape().staleAfterMs()).max().orElse(0);
     long stale = Math.clamp(context.replica().time() - bound - 1000, 0, beatTime(feed));
-    if (feed.state.unconfirmed) {
+    if (feed.recovery.isUnconfirmed()) {
       context.editor().setConfirmedAt(feed.origin, stale);
     } else {
       held = List.of(); // those that have caught up stay fresh
     }
-    feed.state.unconfirmed = false;
-    feed.state.recovering = false;
-    feed.state.restoredAt = 0;
+    feed.recovery.giveUp();
     for (Listing listing : held) {
       Zone zone = context.zone(listing.apex());
       if (zone != null && zone.info().confirmedAt() > stale) {
@@ -75,7 +73,7 @@ final class Replicas {
     if (listing != null && holding != null) {
       feed.holdings.put(listing.id(), new Holding(0, holding.awaited(), holding.marksFrom()));
     }
-    feed.state.unproven.remove(apex);
+    feed.forks.unproven().remove(apex);
     ZoneInfo info = zone.info();
     context
         .editor()
@@ -87,7 +85,7 @@ final class Replicas {
 
   /** Stops showing a zone that is set aside. It can still be exported. */
   void withdraw(Feed feed, Name apex) {
-    if (!feed.state.withdrawn.add(apex)) {
+    if (!feed.forks.withdraw(apex)) {
       return;
     }
     context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
@@ -96,8 +94,7 @@ final class Replicas {
 
   /** Withholds the whole replicas until they have caught up with a heartbeat made from now on. */
   void awaitOrigin(Feed feed) {
-    feed.state.restoredAt = context.replica().time();
-    feed.state.unconfirmed = true;
+    feed.recovery.begin(context.replica().time());
     for (long id : feed.holdings.keys()) {
       Zone zone = feed.held(id);
       if (zone != null) {
@@ -170,23 +167,22 @@ final class Replicas {
   /** Whether a whole replica is followed and shown, so that its names can stay as it shrinks. */
   private boolean keepsNames(Feed feed, Listing listing) {
     return feed.holdings.get(listing.id()) != null
-        && !feed.state.forked.contains(listing.id())
+        && !feed.forks.hasNumber(listing.id())
         && !requireNonNull(context.zone(listing.apex())).info().withheld();
   }
 
   /** Whether a whole replica may have changes that its origin lacks, and must stay as it is. */
   private boolean awaitsAdoption(Feed feed, long id) {
-    Feed.State state = feed.state;
     return feed.held(id) != null
-        && (state.offeredEpoch > feed.epoch()
-            || (state.forked.contains(id) && !state.refills.contains(id)));
+        && (feed.offer.epoch() > feed.epoch()
+            || (feed.forks.hasNumber(id) && !feed.refills.isOrdered(id)));
   }
 
   /** Makes a whole replica partial. If it was shown, the names that are held on demand stay. */
   private void shrink(Feed feed, Listing listing) {
     Name apex = listing.apex();
     boolean followed = feed.holdings.get(listing.id()) != null;
-    boolean adopted = feed.state.forked.contains(listing.id());
+    boolean adopted = feed.forks.hasNumber(listing.id());
     boolean keeps = keepsNames(feed, listing);
     letGo(feed, listing);
     Zone whole = requireNonNull(context.zone(apex));
@@ -225,7 +221,7 @@ final class Replicas {
       restart(feed, apex);
       return;
     }
-    long floor = feed.state.restoredAt == 0 ? 0 : listing.sequence();
+    long floor = feed.recovery.followsRestore() ? listing.sequence() : 0;
     feed.holdings.put(listing.id(), new Holding(floor, holding.awaited(), holding.marksFrom()));
     context.editor().bar(apex, true);
     refresh(feed, listing);
@@ -242,9 +238,7 @@ final class Replicas {
 
   /** Shows a withdrawn zone that is listed again, unless a restore of this island withholds it. */
   private void reinstate(Feed feed, Zone zone) {
-    if (feed.state.withdrawn.remove(zone.apex())
-        && !feed.state.unconfirmed
-        && !feed.state.recovering) {
+    if (feed.forks.reinstate(zone.apex()) && !feed.recovery.isUnderWay()) {
       context.editor().setInfo(zone.apex(), zone.info().withWithheld(false));
       listener.zoneChanged(zone.apex());
     }
@@ -260,9 +254,7 @@ final class Replicas {
     if (zone != null && zone.whole()) {
       context.ledger().remove(listing.apex());
     }
-    feed.state.forkedPartials.remove(listing.apex());
-    feed.state.doubted.remove(listing.apex());
-    feed.state.withdrawn.remove(listing.apex());
+    feed.forks.replicaGone(listing.apex());
     long epoch = listing.shape().epoch();
     long floor = Math.max(sequence, floors.take(feed.origin, listing.apex(), epoch));
     context
@@ -282,7 +274,7 @@ final class Replicas {
         place(feed, successor);
       }
     }
-    feed.state.forkedPartials.remove(apex);
+    feed.forks.removeApex(apex);
     restart(feed, apex);
   }
 
@@ -296,7 +288,7 @@ final class Replicas {
   private void restart(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && !zone.whole() && zone.info().origin().equals(feed.origin)) {
-      feed.state.unproven.remove(apex);
+      feed.forks.unproven().remove(apex);
       Head start = new Head(zone.head().epoch(), 0, new byte[0], new byte[0]);
       // Sequences say nothing about two sides of a fork, so their serials must be compared.
       context
@@ -308,9 +300,10 @@ final class Replicas {
   }
 
   void remove(Feed feed, Name apex) {
-    boolean forked = feed.state.forkedPartials.remove(apex);
-    feed.state.doubted.remove(apex);
-    if (feed.state.withdrawn.remove(apex) && !isEntitled(feed, apex)) {
+    boolean forked = feed.forks.hasApex(apex);
+    boolean withdrawn = feed.forks.isWithdrawn(apex);
+    feed.forks.replicaGone(apex);
+    if (withdrawn && !isEntitled(feed, apex)) {
       claims.get().reassignSoon(); // another origin may be waiting for its place
     }
     Zone zone = context.zone(apex);
@@ -335,16 +328,17 @@ final class Replicas {
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
       stopClock(feed, listing.apex());
       Zone zone = context.zone(listing.apex());
-      if (zone != null && !feed.state.forked.contains(id)) {
+      if (zone != null && !feed.forks.hasNumber(id)) {
         floors.raise(zone, Math.max(zone.head().sequence(), holding.floor()));
       }
     }
     feed.copies.dropStaged(id);
     feed.copies.dropKept(id);
-    Feed.State state = feed.state;
-    List.of(state.unlisted, state.unreported, state.copiesAsked, state.refills, state.forked)
-        .forEach(ids -> ids.remove(id));
-    state.failed.remove(id);
+    feed.ownList.forget(id);
+    feed.reports.forget(id);
+    feed.refills.end(id);
+    feed.forks.removeNumber(id);
+    feed.failures.forget(id);
   }
 
   /** Keeps later heartbeats and replies from vouching for a zone. */
@@ -365,17 +359,17 @@ final class Replicas {
     Holding holding = feed.holdings.get(id);
     boolean sameHistory =
         old.whole()
-            ? holding != null && !feed.state.forked.contains(id)
+            ? holding != null && !feed.forks.hasNumber(id)
             : old.head().epoch() == head.epoch();
     long floor =
         sameHistory ? Math.max(old.head().sequence(), holding == null ? 0 : holding.floor()) : 0;
     floor = Math.max(floor, floors.take(feed.origin, listing.apex(), head.epoch()));
-    if (feed.state.restoredAt != 0 && (!old.whole() || old.info().withheld())) {
+    if (feed.recovery.followsRestore() && (!old.whole() || old.info().withheld())) {
       floor = Math.max(floor, listing.sequence());
     }
     // Names that are shown after a restore came from the origin since, so the floor is enough.
     boolean confirmed =
-        feed.state.unconfirmed && sameHistory && !old.info().withheld() && old.size() > 0;
+        feed.recovery.isUnconfirmed() && sameHistory && !old.info().withheld() && old.size() > 0;
     ZoneInfo info =
         new ZoneInfo(
             feed.origin,
@@ -383,16 +377,16 @@ final class Replicas {
             believed(feed, confirmedAt),
             !confirmed,
             // Sequences say nothing about two sides of a fork, so their serials must be compared.
-            old.info().barred() || feed.state.forked.contains(id));
+            old.info().barred() || feed.forks.hasNumber(id));
     context.ledger().install(copy, info, head);
     if (holding != null) {
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
     }
     feed.holdings.put(id, new Holding(floor, List.of(), head.sequence()));
-    feed.state.refills.remove(id);
-    feed.state.failed.remove(id);
+    feed.refills.end(id);
+    feed.failures.forget(id);
 
-    feed.state.forked.remove(id);
+    feed.forks.removeNumber(id);
     feed.touched.add(id);
     refresh(feed, listing);
     if (confirmed || requireNonNull(context.zone(listing.apex())).info().withheld()) {
@@ -409,7 +403,7 @@ final class Replicas {
     long confirmedAt = zone.info().confirmedAt();
     boolean withheld = zone.info().behind();
     Holding holding = feed.holdings.get(listing.id());
-    if (holding != null && !feed.state.forked.contains(listing.id())) {
+    if (holding != null && !feed.forks.hasNumber(listing.id())) {
       long sequence = zone.head().sequence();
       List<Holding.Moment> awaited = new ArrayList<>();
       for (Holding.Moment moment : holding.awaited()) {
@@ -427,10 +421,10 @@ final class Replicas {
         feed.holdings.put(listing.id(), new Holding(holding.floor(), awaited, holding.marksFrom()));
       }
       withheld =
-          (withheld && feed.state.unconfirmed)
+          (withheld && feed.recovery.isUnconfirmed())
               || sequence < holding.floor()
-              || feed.state.unproven.has(listing.apex())
-              || feed.state.withdrawn.contains(listing.apex());
+              || feed.forks.unproven().has(listing.apex())
+              || feed.forks.isWithdrawn(listing.apex());
     }
     ZoneInfo info =
         new ZoneInfo(
@@ -456,7 +450,7 @@ final class Replicas {
 
   /** A time that the origin states, moved back as far as its last heartbeat's was. */
   private long believed(Feed feed, long stated) {
-    long ahead = feed.state.aheadMs;
+    long ahead = feed.heartbeat.clockAheadMs();
     return Math.min(ahead == 0 ? stated : Math.max(0, stated - ahead), beatTime(feed));
   }
 

@@ -10,7 +10,6 @@ import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.function.Supplier;
 
 /**
@@ -61,35 +60,37 @@ final class Reporter {
    * @param quietMs how long the upstream may keep back heartbeats
    */
   boolean isDue(Feed feed, long quietMs) {
-    Feed.State state = feed.state;
-    if (state.intake != null) {
+    if (feed.incoming.isUnderWay()) {
       return false;
     }
     String upstream = upstream(feed, context.replica().clock().now());
-    if (!upstream.equals(state.upstream)) {
+    if (!feed.session.isWith(upstream)) {
       return true;
     }
-    if (!state.open) {
-      return state.rejection == null
-          || context.since(state.openedAt) >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
+    if (!feed.session.isOpen()) {
+      return feed.session.rejection() == null
+          || context.since(feed.session.openedAt())
+              >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
     }
-    if (state.widened || handover.isDue(feed) || isSettled(feed, context.replica().clock().now())) {
+    if (feed.session.isWideningDue()
+        || handover.isDue(feed)
+        || isSettled(feed, context.replica().clock().now())) {
       return true;
     }
     boolean due =
-        state.unreported.isEmpty()
-            ? isSilent(upstream, state, quietMs)
-            : state.unreported.size() >= ZONES_A_REPORT || hasGathered(state);
+        feed.reports.isEmpty()
+            ? isSilent(feed, upstream, quietMs)
+            : feed.reports.size() >= ZONES_A_REPORT || hasGathered(feed);
     due |=
-        state.parkedBytes > 0
-            && context.since(state.reportedAt)
+        feed.lanes.parkedBytes() > 0
+            && context.since(feed.reports.lastSentAt())
                 >= context.atLeast(RETRY_PAUSE_MS, RETRY_PAUSE_REAL_MS);
     return due && context.transport().room(upstream, Transport.Channel.CONTROL) > 0;
   }
 
-  private boolean isSilent(String upstream, Feed.State state, long quietMs) {
+  private boolean isSilent(Feed feed, String upstream, long quietMs) {
     long lateMs =
-        context.since(Math.max(state.heardAt, state.reportedAt))
+        context.since(Math.max(feed.session.heardAt(), feed.reports.lastSentAt()))
             - context.atLeast(SILENCE_MS, SILENCE_REAL_MS)
             - 2 * quietMs;
     long now = context.replica().clock().now();
@@ -100,58 +101,57 @@ final class Reporter {
   }
 
   /** Acknowledgements only free history, so while messages keep coming they are few. */
-  private boolean hasGathered(Feed.State state) {
-    return context.since(Math.max(state.heardAt, state.reportedAt))
+  private boolean hasGathered(Feed feed) {
+    return context.since(Math.max(feed.session.heardAt(), feed.reports.lastSentAt()))
             >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS)
-        || context.since(state.reportedAt) >= context.atLeast(BUSY_PAUSE_MS, BUSY_PAUSE_REAL_MS);
+        || context.since(feed.reports.lastSentAt())
+            >= context.atLeast(BUSY_PAUSE_MS, BUSY_PAUSE_REAL_MS);
   }
 
   void report(Feed feed) {
-    Feed.State state = feed.state;
-    if (!topology.get().isIsland(feed.origin) || state.intake != null) {
+    if (!topology.get().isIsland(feed.origin) || feed.incoming.isUnderWay()) {
       return;
     }
     if (isSettled(feed, context.replica().time())) {
-      state.direct = false;
+      feed.session.endDetour();
     }
     String upstream = upstream(feed, context.replica().time());
-    if (state.upstream != null && !upstream.equals(state.upstream)) {
-      send(feed, state.upstream, state.session, new Control.Close(true));
-      state.formerSessions.put(state.upstream, state.session);
+    String before = feed.session.upstream();
+    if (before != null && !upstream.equals(before)) {
+      send(feed, before, feed.session.number(), new Control.Close(true));
+      feed.formerSessions.left(before, feed.session.number());
       feed.endSession();
     }
-    if (!state.open) {
-      begin(feed, upstream);
-      Opening.of(context, feed).forEach(open -> send(feed, upstream, state.session, open));
+    if (!feed.session.isOpen()) {
+      feed.beginSession(upstream);
+      Opening.of(context, feed).forEach(open -> send(feed, upstream, feed.session.number(), open));
       FetchedHeads.tell(context, feed, upstream);
-    } else if (state.widened) {
-      state.widened = false;
-      send(feed, upstream, state.session, new Control.Widen(state.wanted));
+    } else if (feed.session.isWideningDue()) {
+      feed.session.wideningSent();
+      send(feed, upstream, feed.session.number(), new Control.Widen(feed.wanted.patterns()));
       FetchedHeads.tell(context, feed, upstream);
     } else {
-      state.reportedAt = context.replica().time();
-      send(feed, upstream, state.session, acknowledge(feed));
+      feed.reports.sent(context.replica().time());
+      send(feed, upstream, feed.session.number(), acknowledge(feed));
       if (handover.isDue(feed)) {
-        state.unreported.addAll(feed.touched);
-        while (!state.unreported.isEmpty()) {
-          send(feed, upstream, state.session, acknowledge(feed));
+        feed.reports.addAll(feed.touched);
+        while (!feed.reports.isEmpty()) {
+          send(feed, upstream, feed.session.number(), acknowledge(feed));
         }
         handover.ask(feed, upstream);
       }
-      inbox.awaited(feed).forEach(await -> send(feed, upstream, state.session, await));
+      inbox.awaited(feed).forEach(await -> send(feed, upstream, feed.session.number(), await));
     }
   }
 
   private String upstream(Feed feed, long now) {
     String planned = topology.get().upstream(feed.origin);
-    return feed.state.direct || bypass.isNeeded(feed, planned, now) ? feed.origin : planned;
+    return feed.session.isOnDetour() || bypass.isNeeded(feed, planned, now) ? feed.origin : planned;
   }
 
   /** Whether every zone is current in this session, and a detour waits only for that. */
   private boolean isSettled(Feed feed, long now) {
-    Feed.State state = feed.state;
-    return state.open
-        && state.beating
+    return feed.session.isLive()
         && isDetourOver(feed, now)
         && feed.holdings.rows().keySet().stream().allMatch(id -> isCurrent(feed, id));
   }
@@ -163,39 +163,16 @@ final class Reporter {
   }
 
   private static boolean isDetourOver(Feed feed, long now) {
-    return feed.state.direct && now - feed.state.openedAt >= DETOUR_MS;
-  }
-
-  /** Starts a new session on our side. */
-  void begin(Feed feed, String upstream) {
-    Feed.State state = feed.state;
-    state.upstream = upstream;
-    state.formerSessions.remove(upstream);
-    state.session++;
-    state.open = true;
-    state.beating = false;
-    state.question = null;
-
-    state.widened = false;
-    state.openedAt = context.replica().time();
-    state.heardAt = state.openedAt;
-    state.copiesAsked.clear();
-    state.unreported.clear();
-    // The upstream keeps history for those who were behind us, until it is told that they have
-    // left.
-    if (!feed.subscribers.isEmpty() || state.session > 1) {
-      state.unreported.addAll(feed.holdings.keys());
-    }
+    return feed.session.isOnDetour() && now - feed.session.openedAt() >= DETOUR_MS;
   }
 
   private Control.Acknowledge acknowledge(Feed feed) {
     List<Control.Progress> zones = new ArrayList<>();
-    SortedSet<Long> unreported = feed.state.unreported;
     int confirmations = 0;
-    while (!unreported.isEmpty()
+    while (!feed.reports.isEmpty()
         && zones.size() < ZONES_A_REPORT
         && confirmations < Control.MAX_CONFIRMATIONS) {
-      long id = unreported.removeFirst();
+      long id = feed.reports.takeNext();
       Zone zone = feed.held(id);
       if (zone != null) {
         SortedMap<String, Long> confirmed = serving.confirmed(feed, id);
@@ -224,7 +201,7 @@ final class Reporter {
         }
       }
     }
-    return least != Cursor.NONE && feed.state.copiesAsked.add(id) ? least : Cursor.NONE;
+    return least != Cursor.NONE && feed.reports.askForCopy(id) ? least : Cursor.NONE;
   }
 
   private void send(Feed feed, String island, long session, Control.Body body) {

@@ -21,31 +21,30 @@ record Retries(Context context) {
 
   /** For the leader: whether to propose a retry now. */
   boolean isDue(Feed feed) {
-    return feed.state.open
-        && feed.state.beating
-        && !feed.state.failed.isEmpty()
+    return feed.session.isLive()
+        && !feed.failures.zones().isEmpty()
         && paused(feed).stream()
-            .anyMatch(id -> context.since(feed.state.failedAt) >= pause(feed, id));
+            .anyMatch(id -> context.since(feed.failures.lastAt()) >= pause(feed, id));
   }
 
   private long pause(Feed feed, long id) {
-    int retries = requireNonNull(feed.state.failed.get(id)) - Feed.FAILURES_BEFORE_STOP;
+    int retries = feed.failures.failedRetries(id);
     long doubled = FIRST_PAUSE_MS << Math.min(retries, MOST_DOUBLINGS);
     return context.atLeast(Math.min(doubled, LONGEST_PAUSE_MS), FIRST_PAUSE_REAL_MS);
   }
 
   /** Asks the upstream for the next transactions of each stopped zone. */
   void retry(Feed feed) {
-    if (feed.state.open) {
+    if (feed.session.isOpen()) {
       List<Long> ids = paused(feed);
-      feed.state.retrying.addAll(ids);
+      feed.failures.beginRetries(ids);
       steer(feed, ids, Control.Mode.APART);
     }
   }
 
   private static List<Long> paused(Feed feed) {
     return feed.stopped().stream()
-        .filter(id -> !feed.state.retrying.contains(id) && feed.held(id) != null)
+        .filter(id -> !feed.failures.isRetrying(id) && feed.held(id) != null)
         .toList();
   }
 
@@ -58,15 +57,13 @@ record Retries(Context context) {
     // The segments that were already on their way fail too, and are not counted.
     List<Long> counted =
         retry
-            ? ids.stream().filter(feed.state.retrying::contains).toList()
-            : feed.origin.equals(feed.state.upstream) ? ids : List.of();
+            ? ids.stream().filter(feed.failures::isRetrying).toList()
+            : feed.session.isWith(feed.origin) ? ids : List.of();
     if (!counted.isEmpty()) {
-      counted.forEach(id -> feed.state.failed.merge(id, 1, Integer::sum));
-      feed.state.failure = reason;
-      feed.state.failedAt = context.replica().time();
+      feed.failures.count(counted, reason, context.replica().time());
     }
     if (retry) {
-      counted.forEach(feed.state.retrying::remove);
+      counted.forEach(feed.failures::endRetry);
       steer(feed, counted, Control.Mode.PAUSE);
     }
     return retry;
@@ -74,18 +71,18 @@ record Retries(Context context) {
 
   /** Notes that a zone has taken a transaction. */
   static void applied(Feed feed, long id) {
-    if (feed.isStopped(id) && !feed.state.retrying.remove(id)) {
+    if (feed.isStopped(id) && !feed.failures.endRetry(id)) {
       feed.endSession(); // the upstream has been told to pause it
     }
-    feed.state.failed.remove(id);
+    feed.failures.forget(id);
   }
 
   private void steer(Feed feed, List<Long> ids, Control.Mode mode) {
     ids.stream()
         .map(id -> position(id, requireNonNull(feed.held(id)), mode))
         .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
-        .map(some -> new Control(feed.origin, feed.state.session, new Control.Steer(some)))
-        .forEach(message -> context.send(requireNonNull(feed.state.upstream), message));
+        .map(some -> new Control(feed.origin, feed.session.number(), new Control.Steer(some)))
+        .forEach(message -> context.send(requireNonNull(feed.session.upstream()), message));
   }
 
   private static Control.Position position(long id, Zone zone, Control.Mode mode) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.state.Trail;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
@@ -121,16 +122,15 @@ final class Serving {
     state.epoch = open.epoch() == SignedHeartbeat.NO_EPOCH ? feed.epoch() : open.epoch();
     state.beat = open.epoch() == SignedHeartbeat.NO_EPOCH ? Cursor.NONE : open.beat();
     state.heardAt = context.replica().time();
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     if (feed.listed() && state.epoch == feed.epoch()) {
       if (Arrays.equals(open.root(), beat.root())) {
-        state.listSent = feed.state.version - (open.beat() < beat.number() ? 1 : 0);
+        state.listSent = feed.heartbeat.version() - (open.beat() < beat.number() ? 1 : 0);
       }
       if (feed.own && open.beat() > beat.number()) {
         // Our disks went back in time. Only a later heartbeat can tell the subscriber anything.
         long number = Math.min(open.beat(), beat.number() + MAX_BEAT_JUMP);
-        feed.state.beat =
-            new SignedHeartbeat(beat.epoch(), number, beat.time(), beat.root(), beat.signature());
+        feed.heartbeat.skipTo(number);
       }
     }
     FeedSubscriber subscriber = new FeedSubscriber(context.store(), feed.origin, island, state);
@@ -173,7 +173,7 @@ final class Serving {
       Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
       if (feed.own) {
         Inspector.raiseRolledBack(context, subscriber.island);
-        feed.state.outrunBy.add(subscriber.island);
+        feed.ownList.noteOutrunBy(subscriber.island);
       }
       context.send(subscriber.island, control);
       if (news) {
@@ -188,7 +188,7 @@ final class Serving {
   }
 
   private boolean isFork(Feed feed, Control.Position position) {
-    if (feed.own && position.id() > feed.state.lastZoneId) {
+    if (feed.own && position.id() > feed.ownList.lastZoneId()) {
       return true; // we have forgotten the whole zone
     }
     Zone zone = feed.held(position.id());
@@ -198,7 +198,7 @@ final class Serving {
     if (position.sequence() < context.ledger().oldestSequence(zone.apex())) {
       return position.mode() == Control.Mode.FORKED; // it has found out by the timeline
     }
-    if (feed.state.forked.contains(position.id())) {
+    if (feed.forks.hasNumber(position.id())) {
       return true;
     }
     if (position.sequence() > zone.head().sequence()) {
@@ -445,7 +445,7 @@ final class Serving {
     context.ledger().release(apex, floor);
     Holding holding = feed.holdings.get(id);
     if (holding != null) {
-      feed.state.unreported.add(id);
+      feed.reports.add(id);
       if (floor > holding.marksFrom()) {
         feed.seals.dropMarks(id, holding.marksFrom(), floor);
         feed.holdings.put(id, new Holding(holding.floor(), holding.awaited(), floor));
@@ -472,7 +472,7 @@ final class Serving {
     Zone zone = feed.held(id);
     for (FeedSubscriber subscriber : feed.served()) {
       Cursor cursor = subscriber.cursors.get(id);
-      if (cursor != null && !subscriber.island.equals(feed.state.upstream)) {
+      if (cursor != null && !feed.session.isWith(subscriber.island)) {
         cursor
             .confirmed()
             .forEach((island, sequence) -> confirmed.merge(island, sequence, Math::max));

@@ -77,7 +77,7 @@ final class Sessions implements Transport.Reader {
 
   private void rejectAll(String from) {
     for (Feed feed : registry.get().all()) {
-      if (feed.state.open && from.equals(feed.state.upstream)) {
+      if (feed.session.isOpen() && feed.session.isWith(from)) {
         Inbox.reject(feed, "it could not be read");
       }
     }
@@ -89,8 +89,8 @@ final class Sessions implements Transport.Reader {
     if (feed == null) {
       return;
     }
-    feed.state.heardAt = context.replica().time();
-    if (lane == SessionStream.QUICK && !Trail.follow(feed.state, envelope)) {
+    feed.session.heard(context.replica().time());
+    if (lane == SessionStream.QUICK && !feed.lanes.extendTrail(envelope)) {
       feed.endSession(); // the next opening compares the histories
     } else if (envelope.pulse()) {
       inbox.pulse(feed, envelope);
@@ -197,11 +197,11 @@ final class Sessions implements Transport.Reader {
   @Override
   public void restarted(String island) {
     for (Feed feed : registry.get().all()) {
-      if (island.equals(feed.state.upstream)) {
+      if (feed.session.isWith(island)) {
         feed.endSession();
       }
       if (island.equals(feed.origin)) {
-        feed.state.forgottenAsked = null;
+        feed.inquiries.resetForgotten();
       }
       // Its place and history stay until it subscribes again, which replaces this session.
       FeedSubscriber subscriber = feed.subscribers.get(island);
@@ -221,10 +221,10 @@ final class Sessions implements Transport.Reader {
     for (Feed feed : registry.get().all()) {
       if (!feed.own) {
         feed.endSession();
-        feed.state.forgottenAsked = null;
+        feed.inquiries.resetForgotten();
       }
-      if (feed.state.offeredEpoch > feed.epoch()) {
-        ShortLeaps.tell(context, feed.origin, feed.state.offeredEpoch);
+      if (feed.offer.epoch() > feed.epoch()) {
+        ShortLeaps.tell(context, feed.origin, feed.offer.epoch());
       }
       for (FeedSubscriber subscriber : feed.subscribers.values()) {
         subscriber.state.suspended = true;
@@ -264,8 +264,8 @@ final class Sessions implements Transport.Reader {
     Feed feed = registry.get().find(origin);
     if (feed == null || feed.own) {
       context.send(from, new Control(origin, notice, new Control.Close(false)));
-    } else {
-      Handover.stoodIn(feed, from, notice);
+    } else if (!feed.session.isWith(from)) {
+      feed.formerSessions.stoodIn(from, notice);
     }
   }
 
@@ -303,9 +303,9 @@ final class Sessions implements Transport.Reader {
   private @Nullable Feed followed(String from, String origin, long session) {
     Feed feed = registry.get().find(origin);
     return feed != null
-            && feed.state.open
-            && feed.state.session == session
-            && from.equals(feed.state.upstream)
+            && feed.session.isOpen()
+            && feed.session.number() == session
+            && feed.session.isWith(from)
         ? feed
         : null;
   }

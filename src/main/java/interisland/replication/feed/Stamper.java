@@ -18,15 +18,6 @@ import org.jspecify.annotations.Nullable;
  * applied.
  */
 final class Stamper {
-  /**
-   * What is stored between two heartbeats.
-   *
-   * @param last the last change, which may be later than the timeline's
-   * @param interrupted whether the next change begins a run
-   */
-  record State(Stamp last, boolean interrupted) {
-    static final State FIRST = new State(Stamp.START, true);
-  }
 
   /** A run that this log entry has begun. */
   private record Begun(int id, long after, long first) {}
@@ -53,27 +44,27 @@ final class Stamper {
   /** Ends the present run. */
   void interrupt(Feed own) {
     if (begun == null) {
-      own.state.stamper = new State(own.state.stamper.last, true);
+      own.ownList.interruptRun();
       current = false;
     }
   }
 
   /** The stamp of a change that is being made. The changes of a log entry share one. */
   Stamp next(Feed own) {
-    State state = own.state.stamper;
+    Stamp last = own.ownList.lastStamp();
     if (current) {
-      return state.last;
+      return last;
     }
     long time = context.replica().time();
-    long position = Math.max(time, Math.max(state.last.position(), own.timeline.heard()) + 1);
-    int run = state.last.run();
-    if (state.interrupted) {
-      run = newId(state.last, time);
-      begun = new Begun(run, state.last.position(), position);
+    long position = Math.max(time, Math.max(last.position(), own.timeline.heard()) + 1);
+    int run = last.run();
+    if (own.ownList.isRunInterrupted()) {
+      run = newId(last, time);
+      begun = new Begun(run, last.position(), position);
     }
-    own.state.stamper = new State(new Stamp(run, position), false);
+    own.ownList.stamped(new Stamp(run, position));
     current = true;
-    return own.state.stamper.last;
+    return own.ownList.lastStamp();
   }
 
   /** Begins a run now, unless this log entry has. */
@@ -93,9 +84,9 @@ final class Stamper {
    * @param firstZone the first number that the heartbeat gives out, if it gives any
    */
   Timeline.News news(Feed own, boolean newEpoch, long firstZone) {
-    long nextZone = own.state.lastZoneId + 1;
+    long nextZone = own.ownList.lastZoneId() + 1;
     if (newEpoch) {
-      own.state.stamper = State.FIRST;
+      own.ownList.restartStamps();
       begun = null;
     } else if (nextZone > firstZone) {
       branch(own);
@@ -108,7 +99,7 @@ final class Stamper {
     return new Timeline.News(
         newEpoch ? 0 : own.timeline.size(),
         runs,
-        new Timeline.End(own.state.stamper.last.position(), nextZone),
+        new Timeline.End(own.ownList.lastStamp().position(), nextZone),
         newEpoch ? Prelude.NONE : own.timeline.prelude());
   }
 

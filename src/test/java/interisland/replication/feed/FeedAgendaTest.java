@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.state.FeedRow;
 import interisland.replication.feed.wire.Context;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -24,8 +25,7 @@ class FeedAgendaTest {
         new Context(
             earth.replica.state, earth.ledger, earth.transport, earth.directory, earth.suffixes);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
-      feeds.put(
-          "o" + i, new Feed(context, new Lineages(context.store()), "o" + i, new Feed.State()));
+      feeds.put("o" + i, new Feed(context, new Lineages(context.store()), "o" + i, new FeedRow()));
     }
   }
 

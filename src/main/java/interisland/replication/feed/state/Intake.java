@@ -1,4 +1,4 @@
-package interisland.replication.feed;
+package interisland.replication.feed.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.replication.feed.wire.SignedHeartbeat;
@@ -8,26 +8,26 @@ import org.jspecify.annotations.Nullable;
 
 /** How far a long zone list has been taken. Each pass goes through the zones' numbers in slices. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-final class Intake {
-  enum Pass {
+public final class Intake {
+  public enum Pass {
     /** Works out the list's root, and changes nothing else. */
     CHECK,
     WITHDRAW,
     ENTER
   }
 
-  Pass pass = Pass.CHECK;
+  public Pass pass = Pass.CHECK;
 
   /** The zone number at which the next slice starts. */
-  long from;
+  public long from;
 
-  long arrivedAt;
+  public long arrivedAt;
 
   /** While the list is checked: its buckets and its size, with the slices so far. */
-  SortedMap<Long, byte[]> buckets = new TreeMap<>();
+  public SortedMap<Long, byte[]> buckets = new TreeMap<>();
 
-  long size;
+  public long size;
 
   /** The heartbeat with its root, once it has been checked. */
-  @Nullable SignedHeartbeat beat;
+  public @Nullable SignedHeartbeat beat;
 }

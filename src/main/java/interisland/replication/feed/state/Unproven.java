@@ -1,4 +1,4 @@
-package interisland.replication.feed;
+package interisland.replication.feed.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.dns.Name;
@@ -11,33 +11,33 @@ import java.util.TreeSet;
  * another branch than that version. See {@link Branches}.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-final class Unproven {
+public final class Unproven {
   private SortedSet<Name> zones = new TreeSet<>();
 
   /** Those of the zones whose full copy took the place of names that were being answered. */
   private SortedSet<Name> replacing = new TreeSet<>();
 
-  void add(Name apex, boolean replacesNames) {
+  public void add(Name apex, boolean replacesNames) {
     zones.add(apex);
     if (replacesNames) {
       replacing.add(apex);
     }
   }
 
-  void remove(Name apex) {
+  public void remove(Name apex) {
     zones.remove(apex);
     replacing.remove(apex);
   }
 
-  boolean has(Name apex) {
+  public boolean has(Name apex) {
     return zones.contains(apex);
   }
 
-  boolean hasReplacedNames(Name apex) {
+  public boolean hasReplacedNames(Name apex) {
     return replacing.contains(apex);
   }
 
-  List<Name> all() {
+  public List<Name> all() {
     return List.copyOf(zones);
   }
 }

@@ -1,0 +1,151 @@
+package interisland.replication.feed.state;
+
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.SignedHeartbeat;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a feed's small facts, saved whole at each checkpoint. The fields' names are
+ * part of the format. Each field is used by one class alone, which says what the field means:
+ *
+ * <ul>
+ *   <li>the zone list: {@link LastHeartbeat}, {@link IncomingList}, {@link OwnList}, {@link
+ *       RemnantList};
+ *   <li>the subscription: {@link Wants}, {@link UpstreamSession}, {@link Lanes}, {@link
+ *       DueReports}, {@link FormerSessions};
+ *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures};
+ *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
+ *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
+ * </ul>
+ */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+public final class FeedRow {
+  SignedHeartbeat beat = SignedHeartbeat.NONE;
+  Moment beatAt = new Moment(0, 0);
+  long datedAt;
+  long version;
+  long counter;
+  long lastZoneId;
+  List<String> keys = List.of();
+  SortedSet<Long> unlisted = new TreeSet<>();
+  List<ZonePattern> wanted = List.of();
+
+  @JsonInclude(NON_EMPTY)
+  List<ZonePattern> inherited = List.of();
+
+  @Nullable String upstream;
+  long session;
+  boolean open;
+  boolean widened;
+  boolean beating;
+  boolean direct;
+  SortedMap<String, Long> formerSessions = new TreeMap<>();
+
+  @JsonInclude(NON_NULL)
+  FormerSessions.@Nullable Question question;
+
+  long openedAt;
+  long heardAt;
+  long reportedAt;
+
+  @JsonProperty("lettersReceived")
+  long[] messagesReceived = new long[2];
+
+  @JsonProperty("lettersComplete")
+  long[] messagesComplete = new long[2];
+
+  @JsonProperty("lettersApplied")
+  long[] messagesApplied = new long[2];
+
+  long parkedBytes;
+  SortedSet<Long> unreported = new TreeSet<>();
+  SortedSet<Long> copiesAsked = new TreeSet<>();
+  SortedSet<Long> refills = new TreeSet<>();
+  SortedSet<Long> forked = new TreeSet<>();
+  long offeredEpoch = SignedHeartbeat.NO_EPOCH;
+  long adoptedEpoch = SignedHeartbeat.NO_EPOCH;
+
+  @JsonInclude(NON_NULL)
+  @Nullable Intake intake;
+
+  @JsonInclude(NON_EMPTY)
+  List<Long> unoffered = List.of();
+
+  @JsonInclude(NON_NULL)
+  EpochOffer.@Nullable Restore carriedBetween;
+
+  @Nullable String rejection;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Long, Integer> failed = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  NavigableSet<Long> retrying = new TreeSet<>();
+
+  @JsonInclude(NON_DEFAULT)
+  long failedAt;
+
+  @JsonInclude(NON_NULL)
+  @Nullable String failure;
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<Name> forkedPartials = new TreeSet<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, RemnantList.Heir> remnants = new TreeMap<>();
+
+  @JsonInclude(NON_DEFAULT)
+  boolean remnantsDue;
+
+  @JsonInclude(NON_DEFAULT)
+  long aheadMs;
+
+  @JsonInclude(NON_DEFAULT)
+  int trail;
+
+  OwnList.Stamping stamper = OwnList.Stamping.FIRST;
+
+  @JsonInclude(NON_NULL)
+  @Nullable Long forgottenFrom;
+
+  @JsonInclude(NON_DEFAULT)
+  boolean startInDoubt;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Listing> doubted = new TreeMap<>();
+
+  @JsonInclude(NON_NULL)
+  Inquiries.@Nullable Question doubtsAsked;
+
+  Unproven unproven = new Unproven();
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<Name> withdrawn = new TreeSet<>();
+
+  @JsonInclude(NON_NULL)
+  Inquiries.@Nullable Question forgottenAsked;
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<String> outrunBy = new TreeSet<>();
+
+  @JsonInclude(NON_DEFAULT)
+  boolean recovering;
+
+  long restoredAt;
+  boolean unconfirmed;
+}

@@ -1,0 +1,106 @@
+package interisland.replication.feed.state;
+
+import interisland.dns.Name;
+import interisland.replication.feed.wire.Listing;
+import java.util.Collections;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas whose history is not, or may not be, their origin's. Such a replica may have the
+ * only copy of some changes, so it stays until an operator adopts the origin's side.
+ *
+ * <ul>
+ *   <li>A forked replica that is listed and held whole is known by its <em>number</em>.
+ *   <li>Any other is known by its <em>apex</em>, and can outlive its listing: a partial replica, or
+ *       a whole one that was set aside when it left the list.
+ *   <li>A <em>doubted</em> replica is set aside with no alarm, until the origin says if it knew
+ *       that version.
+ *   <li>A <em>withdrawn</em> replica is kept and not shown, as its origin has hidden, removed or
+ *       lost the zone.
+ * </ul>
+ */
+public final class Forks {
+
+  private final FeedRow row;
+
+  public Forks(FeedRow row) {
+    this.row = row;
+  }
+
+  public boolean hasNumber(long id) {
+    return row.forked.contains(id);
+  }
+
+  public Set<Long> numbers() {
+    return Collections.unmodifiableSet(row.forked);
+  }
+
+  /** Returns whether the fork is news. */
+  public boolean addNumber(long id) {
+    return row.forked.add(id);
+  }
+
+  public void removeNumber(long id) {
+    row.forked.remove(id);
+  }
+
+  public boolean hasApex(Name apex) {
+    return row.forkedPartials.contains(apex);
+  }
+
+  public Set<Name> apexes() {
+    return Collections.unmodifiableSet(row.forkedPartials);
+  }
+
+  /** Returns whether the fork is news. */
+  public boolean addApex(Name apex) {
+    return row.forkedPartials.add(apex);
+  }
+
+  public void removeApex(Name apex) {
+    row.forkedPartials.remove(apex);
+  }
+
+  public Set<Name> doubted() {
+    return Collections.unmodifiableSet(row.doubted.keySet());
+  }
+
+  public void doubt(Listing last) {
+    row.doubted.put(last.apex(), last);
+  }
+
+  /** Returns the zone's last listing, if the zone was doubted. */
+  public @Nullable Listing endDoubt(Name apex) {
+    return row.doubted.remove(apex);
+  }
+
+  public boolean isWithdrawn(Name apex) {
+    return row.withdrawn.contains(apex);
+  }
+
+  public Set<Name> withdrawn() {
+    return Collections.unmodifiableSet(row.withdrawn);
+  }
+
+  /** Returns false if the replica was withdrawn already. */
+  public boolean withdraw(Name apex) {
+    return row.withdrawn.add(apex);
+  }
+
+  /** Returns false if the replica was not withdrawn. */
+  public boolean reinstate(Name apex) {
+    return row.withdrawn.remove(apex);
+  }
+
+  /** The replica has been emptied or removed, so its apex is not forked, doubted or withdrawn. */
+  public void replicaGone(Name apex) {
+    row.forkedPartials.remove(apex);
+    row.doubted.remove(apex);
+    row.withdrawn.remove(apex);
+  }
+
+  public Unproven unproven() {
+    return row.unproven;
+  }
+}

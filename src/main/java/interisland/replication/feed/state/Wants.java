@@ -1,0 +1,48 @@
+package interisland.replication.feed.state;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Choice;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which of an origin's zones are held whole: by this island's own patterns and its subscribers'.
+ */
+public final class Wants {
+
+  private final FeedRow row;
+  private Choice choice;
+
+  public Wants(FeedRow row) {
+    this.row = row;
+    choice = new Choice(row.wanted);
+  }
+
+  public List<ZonePattern> patterns() {
+    return row.wanted;
+  }
+
+  public boolean matches(Name apex) {
+    return choice.matches(apex);
+  }
+
+  public void choose(Choice chosen) {
+    choice = chosen;
+    row.wanted = chosen.patterns();
+  }
+
+  /** The patterns of the subscribers from before a restore, until the feed is heard again. */
+  public List<ZonePattern> inherited() {
+    return row.inherited;
+  }
+
+  /** Adds to the {@link #inherited} patterns. */
+  public void inherit(Stream<ZonePattern> patterns) {
+    row.inherited = new Choice(Stream.concat(row.inherited.stream(), patterns).toList()).patterns();
+  }
+
+  public void dropInherited() {
+    row.inherited = List.of();
+  }
+}
