@@ -51,7 +51,9 @@ final class DataReader {
     return at;
   }
 
-  /** It may be the very array that is being read. */
+  /**
+   * The data read so far, in canonical form. The result may be the very array that is being read.
+   */
   byte[] canonical() {
     if (rewritten != null) {
       rewritten.raw(bytes, unchangedFrom, at - unchangedFrom);
@@ -96,7 +98,7 @@ final class DataReader {
     return take(end - at);
   }
 
-  /** The rest, of which there must be some. */
+  /** The rest of the data, of which there must be some. */
   byte[] lastField() {
     require(more(), "its last field is empty");
     return rest();

@@ -186,7 +186,7 @@ public final class Rdata {
     return canonical(type, new DataReader(data), data);
   }
 
-  /** The same for data within a message, whose names may be compressed. */
+  /** The canonical form of data within a message, whose names may be compressed. */
   static byte[] canonical(int type, byte[] message, int from, int to) {
     return canonical(
         type, new DataReader(message, from, to, true), Arrays.copyOfRange(message, from, to));

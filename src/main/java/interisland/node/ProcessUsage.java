@@ -15,7 +15,8 @@ final class ProcessUsage {
         .info()
         .totalCpuDuration()
         .ifPresent(
-            used -> metrics.counter("process_cpu_seconds", "CPU time used.", used.toMillis() / 1e3));
+            used ->
+                metrics.counter("process_cpu_seconds", "CPU time used.", used.toMillis() / 1e3));
     field("status", "VmRSS:")
         .ifPresent(kib -> metrics.gauge("process_resident_bytes", "Resident memory.", kib << 10));
     field("io", "write_bytes:")

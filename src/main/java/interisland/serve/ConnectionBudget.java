@@ -89,7 +89,7 @@ public final class ConnectionBudget {
       add(0);
     }
 
-    /** Moves it among those who have a key, for good. */
+    /** Counts the connection among those that have shown a key, for good. */
     public void keyShown() {
       synchronized (ConnectionBudget.this) {
         if (open) {

@@ -12,7 +12,7 @@ public enum Standing {
   /** Has shown a valid TSIG key or token, from any address. */
   KEYED;
 
-  /** Of a client that has shown no key. */
+  /** The standing of a client that has shown no key. */
   public static Standing of(InetAddress client, Access access) {
     return access.mayLookUp(client) ? INSIDER : OUTSIDER;
   }

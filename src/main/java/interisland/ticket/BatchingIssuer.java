@@ -100,7 +100,8 @@ public final class BatchingIssuer implements TicketIssuer {
       return CompletableFuture.completedFuture(known);
     }
     CompletableFuture<Pending> result = new CompletableFuture<>();
-    // One who wants a fresh confirmation must not be given a ticket that has just been answered.
+    // A requester who wants a fresh confirmation must not be given a ticket that has just been
+    // answered.
     CompletableFuture<Pending> earlier = confirm ? null : underWay.putIfAbsent(key, result);
     if (earlier != null) {
       return earlier;

@@ -44,7 +44,7 @@ final class CountCache {
     }
   }
 
-  /** It takes its counts along, as each would otherwise be read again. */
+  /** Doubles the cache and keeps its counts, as each would otherwise be read again. */
   private void grow() {
     byte[] old = memory.array();
     slots *= 2;

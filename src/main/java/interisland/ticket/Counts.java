@@ -52,7 +52,9 @@ final class Counts {
     return given == 0 ? 0 : given - inboxSize(address) - answeredToSecrets.get(address);
   }
 
-  /** The same for any thread. It may be out by the command that is being applied. */
+  /**
+   * Like {@link #pending}, but for any thread. It may be out by the command that is being applied.
+   */
   long peekPending(byte[] address) {
     long given = issued.peek(address);
     return given == 0

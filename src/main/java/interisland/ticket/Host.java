@@ -14,7 +14,7 @@ public record Host(long high, long low) implements Comparable<Host> {
     return of(address.getAddress());
   }
 
-  /** Of the first 16 bytes, if there are more than four. */
+  /** The host of an IPv4 address, or of the first 16 bytes if there are more than four. */
   static Host of(byte[] address) {
     ByteBuffer bytes = ByteBuffer.wrap(address);
     return address.length == Integer.BYTES

@@ -159,7 +159,7 @@ public final class Journal {
     }
   }
 
-  /** The same, until this process has read it. Any thread may call. */
+  /** Any damage to the journal's files, until this process has read them. Any thread may call. */
   public Optional<String> damage() {
     return files == null ? damage(ports.disk) : Optional.empty();
   }
@@ -196,8 +196,9 @@ public final class Journal {
   }
 
   /**
-   * Its futures end on the ticket loop, and not before this returns. It cannot be durable until a
-   * peer replies, so its sync waits for that, and takes in the batch that the peer may bring.
+   * Appends a batch, whose futures end on the ticket loop, and not before this returns. The batch
+   * cannot be durable until a peer replies, so its sync waits for that, and takes in the batch that
+   * the peer may bring.
    */
   Held append(Era era, int count, byte[] applications) {
     JournalBatch batch =
@@ -265,7 +266,7 @@ public final class Journal {
   private void receive(JournalMessage message) {
     if (message.kind() == Kind.ACKNOWLEDGE) {
       Held held = message.issuer() == ports.run ? own.held.get(message.seq()) : null;
-      // One that comes after the fold still shows that the journals work.
+      // An acknowledgement that comes after the fold still shows that the journals work.
       unanswered &= held != null;
       if (held != null) {
         acknowledged(held, message.sender());
@@ -569,7 +570,7 @@ public final class Journal {
     }
   }
 
-  /** So that no ticket waits for the files to be made. */
+  /** Makes the files early, so that no ticket waits for them. */
   private void prepare() {
     try {
       if (files != null) {

@@ -123,7 +123,7 @@ final class JournalFiles {
     }
     prepared = false;
     disk.forget(markPath);
-    // They may be copies that were never synced.
+    // The files may be copies that were never synced.
     disk.sync(path(0));
     disk.sync(path(1));
     disk.sync(folder);

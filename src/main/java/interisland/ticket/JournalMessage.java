@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record JournalMessage(
     Kind kind, Member sender, long issuer, long seq, @Nullable JournalBatch batch) {
-  /** Their order is part of the format. */
+  /** The order of the kinds is part of the format. */
   enum Kind {
     /** The sender is alive, and may bring a batch. */
     APPEND,

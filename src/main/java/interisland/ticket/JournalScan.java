@@ -69,7 +69,7 @@ final class JournalScan {
     return entries.stream().filter(each -> each.number >= entries.getLast().oldestNeeded).toList();
   }
 
-  /** Those that may not be in the log yet. */
+  /** The batches that may not be in the log yet. */
   List<JournalBatch> batches() {
     return needed().stream().flatMap(entry -> entry.batches.stream()).toList();
   }

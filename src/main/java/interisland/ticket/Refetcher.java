@@ -84,7 +84,8 @@ final class Refetcher {
     boolean moved = answer.missesTarget() && !name.equals(ticket.awaited());
     if (moved || (pinned && !mayHaveGivenWay(name))) {
       asked.set(bit);
-      // It names what is missing, since the alias may lead elsewhere by the time it is applied.
+      // The command names what is missing, since the alias may lead elsewhere by the time it is
+      // applied.
       var _ =
           replica
               .propose(new TicketCommand.Refetch(name, question.type()))

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * owns it.
  */
 final class SubtreeTags {
-  /** It bounds what a host can add to the index with one long name. */
+  /** This limit bounds what a host can add to the index with one long name. */
   static final int MAX_LABELS = 6;
 
   private static final int REMEMBERED = 256;

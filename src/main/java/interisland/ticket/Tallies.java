@@ -37,7 +37,7 @@ final class Tallies {
     return count;
   }
 
-  /** The same for any thread. */
+  /** Like {@link #get}, but for any thread. */
   long peek(byte[] owner) {
     long count = remembered(owner);
     return count == CountCache.UNKNOWN ? count(store.peek(key(owner))) : count;

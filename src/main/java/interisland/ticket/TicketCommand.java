@@ -69,13 +69,13 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   sealed interface Issued {}
 
   /**
-   * It has a ticket.
+   * The application has a ticket.
    *
    * @param fetch null if the ticket is answered already
    * @param spent whether it was answered before this command
    */
   record Granted(String id, @Nullable Fetch fetch, boolean spent) implements Issued {}
 
-  /** It has none. */
+  /** The application was refused a ticket. */
   record Denied(Refusal refusal) implements Issued {}
 }

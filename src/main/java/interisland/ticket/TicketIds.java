@@ -71,7 +71,7 @@ final class TicketIds {
     return secrets.contains(ByteBuffer.wrap(secret));
   }
 
-  /** Unless it has been used, makes the IDs from this number on depend on the secret too. */
+  /** Unless the secret has been used, makes the IDs from this number on depend on it too. */
   void renew(byte[] secret, long nextNumber) {
     if (!hasUsed(secret)) {
       store.put(

@@ -32,7 +32,7 @@ public final class TicketReader {
    * @param homeless its origin has refused a name of its chain, and so confirmed no denial
    */
   public record Slip(String id, Question question, long seq, boolean homeless) {
-    /** It is answered, in an inbox whose numbers await a reader. */
+    /** The place of a ticket that is answered, in an inbox whose numbers await a reader. */
     public static final long UNNUMBERED = -1;
 
     /**
@@ -169,7 +169,10 @@ public final class TicketReader {
     return inbox(requester, new Place(after, OptionalLong.empty()), waitMs, () -> true);
   }
 
-  /** The same, but the wait ends and gives up its place soon after it is no longer wanted. */
+  /**
+   * Reads a page of an inbox. The wait ends and gives up its place soon after it is no longer
+   * wanted.
+   */
   public CompletableFuture<InboxPage> inbox(
       Requester requester, Place place, long waitMs, BooleanSupplier wanted) {
     long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);

@@ -35,7 +35,7 @@ enum TicketTable {
   ANSWERED(19),
   /** A queue of names whose waiting tickets need a look. */
   NAME_WAKES(20),
-  /** The same for whole subtrees. */
+  /** A queue of whole subtrees whose waiting tickets need a look. */
   ZONE_WAKES(21),
   /** How far the first of each kind of {@link Wakes} has got. */
   WAKING(22),

@@ -81,12 +81,12 @@ public final class Node {
     return ownerOffset;
   }
 
-  /** Whether it is a wildcard's own entry, which may have been found for another name. */
+  /** Whether this is a wildcard's own entry, which may have been found for another name. */
   public boolean isWildcard() {
     return size > 0 && keyLength() > 0 && bytes[1] == 1 && bytes[2] == '*';
   }
 
-  /** Whether it is below the apex, and has an NSEC3 set, signatures and nothing else. */
+  /** Whether the entry is below the apex, and has an NSEC3 set, signatures and nothing else. */
   boolean isOnlyHash() {
     boolean hashed = false;
     for (int at = recordsFrom; at < size; at = Records.next(bytes, at)) {
@@ -133,7 +133,7 @@ public final class Node {
     fill(name.wire(), 0, keyLength, newFlags, 0, rest, 0, rest.length);
   }
 
-  /** The rest is copied first, as it may lie in this node. */
+  /** {@code rest} is copied first, as it may lie in this node. */
   private void fill(
       byte[] name, int from, int to, int newFlags, int children, byte[] rest, int start, int end) {
     int keyLength = to - from;
@@ -235,7 +235,7 @@ public final class Node {
     return copyName(bytes, 0, apex, into);
   }
 
-  /** The same for an entry that lies at some place in an array. */
+  /** Copies the whole name of an entry that lies at some place in an array. */
   static int copyName(byte[] entries, int at, Name apex, byte[] into) {
     int keyLength = entries[at] & 0xff;
     System.arraycopy(entries, at + 1, into, 0, keyLength);

@@ -47,7 +47,7 @@ record OwnFile(String name, long parts) {
     out.varint(parts).text(name);
   }
 
-  /** Its name is a hash of the description and of the frames' checksums. */
+  /** Writes a file, whose name is a hash of the description and of the frames' checksums. */
   static OwnFile write(Path main, long parts, byte[] description, Writing writing)
       throws IOException {
     Path draft = main.resolveSibling(PREFIX + "draft");
@@ -78,7 +78,9 @@ record OwnFile(String name, long parts) {
     }
   }
 
-  /** Its shards, copied into memory: a mapped file could change after it had been checked. */
+  /**
+   * The file's shards, copied into memory: a mapped file could change after it had been checked.
+   */
   List<Shard> shards(Path main) throws IOException {
     return read(main, frames -> SavedZones.readShards(frames, parts));
   }

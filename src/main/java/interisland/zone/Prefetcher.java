@@ -27,7 +27,7 @@ public final class Prefetcher {
   /** Most searches end within this much of the index. Every block has that much after its index. */
   private static final int PROBED_BYTES = 28;
 
-  /** They keep the shards' memory from being freed while it is read. */
+  /** These references keep the shards' memory from being freed while it is read. */
   private final @Nullable NameTable[] tables = new NameTable[MAX_NAMES];
 
   private final @Nullable Shard[] shards = new Shard[MAX_NAMES];
@@ -79,7 +79,7 @@ public final class Prefetcher {
     fetchForWriter(table.layout(), wanted, names, false);
   }
 
-  /** The same for all the names with the first of these tags. */
+  /** Prefetches all the names with the first of these tags. */
   void fetchTags(NameTable table, int[] tags, int names) {
     for (int i = 0; i < names; i++) {
       hashes[i] = NameTable.lowestHash(tags[i]);

@@ -74,7 +74,7 @@ final class Shard {
   private volatile boolean retired;
   private @Nullable TagIndex tagIndex;
 
-  /** Those that queries have read, by their addresses. */
+  /** The large entries that queries have read, by their addresses. */
   private volatile @Nullable Map<Long, LargeEntry> largeEntries;
 
   private int usedSlots;
@@ -181,7 +181,7 @@ final class Shard {
         : length;
   }
 
-  /** Whether it was made with more room than a calm table needs. */
+  /** Whether the shard was made with more room than a calm table needs. */
   boolean isRoomy() {
     return capacity - packedEnd > packedEnd / 16;
   }

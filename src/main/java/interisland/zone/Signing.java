@@ -85,7 +85,7 @@ public final class Signing {
     return SortedKeys.of(keys);
   }
 
-  /** The same after one name's entry has been replaced. */
+  /** This index after one name's entry has been replaced. */
   Signing changed(Node before, Node after) {
     List<byte[]> old = SigningKeys.of(before);
     List<byte[]> keys = SigningKeys.of(after);

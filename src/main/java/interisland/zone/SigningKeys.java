@@ -16,7 +16,7 @@ final class SigningKeys {
   /** The longest prefix, and a name whose every byte is escaped. */
   static final int MAX_BYTES = 4 + 255 + 2 * Name.MAX_BYTES;
 
-  /** It is followed by the time at which the name's first signature expires. */
+  /** This prefix is followed by the time at which the name's first signature expires. */
   static final byte EXPIRY = 0;
 
   static final int EXPIRY_PREFIX_BYTES = 1 + Integer.BYTES;

@@ -26,7 +26,10 @@ final class TableWriter {
   /** How many more bytes of entries are redone before any is overwritten. */
   private long appendable;
 
-  /** It hears of each entry as it is written, but of the apex only when a version is frozen. */
+  /**
+   * The signing index hears of each entry as it is written, but of the apex only when a version is
+   * frozen.
+   */
   private @Nullable Signing signing;
 
   private boolean apexUnread = true;

@@ -11,7 +11,7 @@ import org.xbill.DNS.Type;
 
 /** A version of a zone, read from a {@link NameTable}. Any thread may read it. */
 final class TableZone implements Zone {
-  /** It may be swapped for one with the same entries, which lie elsewhere. */
+  /** The table may be swapped for one with the same entries, which lie elsewhere. */
   private volatile NameTable table;
 
   private final Name apex;

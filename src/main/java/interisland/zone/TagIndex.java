@@ -39,7 +39,7 @@ final class TagIndex {
     }
   }
 
-  /** It lasts until the next write. */
+  /** The names with this tag. The list lasts until the next write. */
   List<Name> withTag(int tag) {
     return names.subList(firstFrom(tag), firstFrom(tag + 1));
   }

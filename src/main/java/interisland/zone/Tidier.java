@@ -13,7 +13,7 @@ final class Tidier {
   /** A table is worth tidying once this much of it was replaced, and a quarter of it at least. */
   private static final long MIN_CHURN_BYTES = 8 << 20;
 
-  /** It is calm once this many turns have passed in which this little was replaced. */
+  /** A table is calm once this many turns have passed in which this little was replaced. */
   private static final int CALM_TURNS = 15;
 
   private static final long CALM_BYTES = 1 << 20;

@@ -67,7 +67,7 @@ final class ZoneChanges {
     }
   }
 
-  /** Null if they are too large. */
+  /** The changes as bytes, or null if they are too large. */
   byte @Nullable [] encode(TableZones now) {
     if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
       return null;

@@ -36,7 +36,7 @@ public interface ZoneEditor {
      */
     Zone finish();
 
-    /** The same, and first shows the records to a reader, which may go on on another thread. */
+    /** Finishes the zone, and shows the records to a reader, which may go on on another thread. */
     default Zone finish(Consumer<Zone> reader) {
       Zone zone = finish();
       reader.accept(zone);
@@ -103,7 +103,10 @@ public interface ZoneEditor {
   /** About the size of what has changed since the last {@link #takeChanges} or {@link #load}. */
   long changedBytes();
 
-  /** Gives those changes, or null if they are too large, and starts again. */
+  /**
+   * Gives the changes that {@link #changedBytes} counts, or null if they are too large, and starts
+   * again.
+   */
   byte @Nullable [] takeChanges();
 
   /** Makes another editor's changes, which began from the same zones. They are not noted again. */

@@ -13,7 +13,10 @@ public final class ZoneRules {
   /** The most that one name may own, counting eight bytes and the data for each record. */
   public static final int MAX_OWNER_BYTES = 16 << 20;
 
-  /** So that any record fits one message of a signed transfer, whatever its names. */
+  /**
+   * The most data in one record, so that any record fits one message of a signed transfer, whatever
+   * its names.
+   */
   private static final int MAX_DATA_BYTES = 64_000;
 
   private static final int SOA_NUMBER_BYTES = 20;
@@ -40,7 +43,7 @@ public final class ZoneRules {
     }
   }
 
-  /** The same for a name within the zone, and the first bytes of these {@link Records}. */
+  /** Checks a name within the zone, and the first bytes of these {@link Records}. */
   public static void check(Name apex, byte[] name, int from, int to, byte[] records, int length) {
     String fault = fault(apex, to - from == apex.length(), records, length);
     if (fault != null) {

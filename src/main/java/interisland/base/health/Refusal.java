@@ -11,13 +11,13 @@ public final class Refusal extends RuntimeException {
   public enum Reason {
     /** The request is wrong in itself. */
     INVALID,
-    /** It names something that is not here. */
+    /** The request names something that is not here. */
     NOT_FOUND,
     /** The caller may not do this. */
     FORBIDDEN,
-    /** It does not fit the present state. */
+    /** The request does not fit the present state. */
     CONFLICT,
-    /** It is larger than a stated limit. */
+    /** The request is larger than a stated limit. */
     TOO_LARGE,
     /** The caller, or a queue, is past a stated limit. */
     TOO_MANY,

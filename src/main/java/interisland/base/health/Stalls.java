@@ -13,7 +13,10 @@ public final class Stalls {
   private static final int ROUND_TRIPS = 3;
   private static final long MARGIN_MS = 20_000;
 
-  /** So that a skip of the clock, which leaves no time for progress, raises nothing. */
+  /**
+   * An exchange must be overdue for this much real time, so that a skip of the clock, which leaves
+   * no time for progress, raises nothing.
+   */
   private static final long OVERDUE_REAL_NANOS = 30_000_000_000L;
 
   private static final class Watch {

@@ -30,7 +30,7 @@ final class BlobFile {
   /** The sizes of key and value, an expiry, a checksum of those, and one of key and value. */
   private static final int RECORD_HEADER_BYTES = 32;
 
-  /** It ends with a checksum of the rest. */
+  /** The footer ends with a checksum of the rest. */
   private static final int FOOTER_BYTES = 32;
 
   private BlobFile() {}

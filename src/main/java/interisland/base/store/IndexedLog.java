@@ -28,8 +28,8 @@ public final class IndexedLog {
   private final LogIndex index;
 
   /**
-   * It takes the keys under the prefix, in that table and in the {@linkplain Keyspace#FILED filed}
-   * and {@linkplain Keyspace#FILED_BRIEFLY briefly filed} ones of the same number.
+   * The log takes the keys under the prefix, in that table and in the {@linkplain Keyspace#FILED
+   * filed} and {@linkplain Keyspace#FILED_BRIEFLY briefly filed} ones of the same number.
    */
   public IndexedLog(Store store, byte[] prefix) {
     this(store, new LogKeys(prefix), LogShape.STORED);
@@ -58,8 +58,8 @@ public final class IndexedLog {
   }
 
   /**
-   * The same, with tags. A tag is a hash that many records may share. It is indexed only once for
-   * each page, so only {@link #findPages} is sure to lead to its records.
+   * Appends a record with tags. A tag is a hash that many records may share. It is indexed only
+   * once for each page, so only {@link #findPages} is sure to lead to its records.
    */
   public void addTagged(byte[] record, long[] hashes, long[] tags) {
     long place = pages.end();

@@ -16,7 +16,7 @@ final class KeyFilter {
   /** 4 MiB, which rule out all but 3 absent keys in 1,000 at a million, and 3 in 4 at ten. */
   static final int MAX_WORDS = 1 << 19;
 
-  /** It begins this many times smaller, and learns the table again when it grows. */
+  /** The filter begins this many times smaller, and learns the table again when it grows. */
   private static final int GROWTH = 8;
 
   /** Learning costs a probe about half as much as the read that it will save. */

@@ -27,7 +27,7 @@ final class LiveRecords {
     /** For each page, a bit for each removed record. It is empty while all are 0. */
     long[] masks = {};
 
-    // These have a bit for each page.
+    // The next two fields have a bit for each page.
     long knownMasks;
     long unsavedMasks;
 

@@ -61,13 +61,13 @@ final class LogPages {
     openChanged = true;
     end = place + 1;
     if (open.size() == shape.pageSize()) {
-      // It is not cached, as most pages would only grow old on the heap, unread.
+      // A full page is not cached, as most pages would only grow old on the heap, unread.
       store.put(keys.records(shape.page(place)), Items.join(open));
       open.clear();
     }
   }
 
-  /** Null if it was removed. */
+  /** The record at a place, or null if it was removed. */
   byte @Nullable [] get(long place) {
     int slot = shape.slot(place);
     if (isOpen(place)) {

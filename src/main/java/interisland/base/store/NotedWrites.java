@@ -57,7 +57,7 @@ public final class NotedWrites {
     return bytes;
   }
 
-  /** Null if they are too large. It lasts until {@link #clear}. */
+  /** The noted writes, or null if they are too large. The result lasts until {@link #clear}. */
   public @Nullable ByteWriter all() {
     return bytes > MAX_BYTES ? null : out;
   }

@@ -130,7 +130,7 @@ final class RocksSettings {
   /** For replicated state: random keys, many of them looked up and not found. */
   static Options scratch() {
     return common(new Options(), tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
-        // It is opened only as a saved copy, which has no torn end to forgive.
+        // A scratch store is opened only as a saved copy, which has no torn end to forgive.
         .setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency)
         .setWriteBufferSize(8 * BUFFER_UNIT)
         .setMemtableWholeKeyFiltering(true)

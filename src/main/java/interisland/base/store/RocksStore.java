@@ -67,7 +67,7 @@ final class RocksStore implements Store {
     return new RocksStore(folder, options, RocksDB::open);
   }
 
-  /** It changes no file. */
+  /** Opens a store without changing any file. */
   static RocksStore readOnly(Path folder, Options options) {
     return new RocksStore(folder, options, RocksDB::openReadOnly);
   }
@@ -93,7 +93,10 @@ final class RocksStore implements Store {
     }
   }
 
-  /** It only reads: opening to write deletes all that follows a fault, which a salvage may need. */
+  /**
+   * This check only reads: opening to write deletes all that follows a fault, which a salvage may
+   * need.
+   */
   private static boolean isMarkedAndWhole(Path folder) {
     try {
       // RocksDB would begin a new store here, and delete the old one's tables.
@@ -229,7 +232,7 @@ final class RocksStore implements Store {
     return frozen;
   }
 
-  /** Its reads are of cold keys, so it leaves the cache alone. */
+  /** A snapshot. Its reads are of cold keys, so it leaves the cache alone. */
   private final class Frozen implements Snapshot {
     @Override
     public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {

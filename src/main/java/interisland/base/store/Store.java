@@ -89,7 +89,7 @@ public interface Store extends AutoCloseable {
     return 0;
   }
 
-  /** It copies nothing, and writes go on while it is read. */
+  /** Takes a snapshot, which copies nothing. Writes go on while it is read. */
   Snapshot snapshot();
 
   /** The listener hears of the damage that any call meets, on that call's thread. */

@@ -29,7 +29,7 @@ public final class Gathering {
     return pauseMs();
   }
 
-  /** The same, after a batch that had none of this work. */
+  /** The present pause, for use after a batch that had none of this work. */
   public long pauseMs() {
     return Math.round(pauseNanos / 1e6);
   }

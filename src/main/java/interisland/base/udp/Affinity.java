@@ -26,7 +26,7 @@ public final class Affinity {
     pin(Linux.THIS_THREAD, place, threads);
   }
 
-  /** The same for the thread that Linux knows by this number. */
+  /** Pins the thread that Linux knows by this number. */
   static void pin(int thread, int place, int threads) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);

@@ -18,7 +18,10 @@ public final class CollectorThreads {
 
   private CollectorThreads() {}
 
-  /** Gives those that exist the priority of lookups, and the workers an {@link Affinity}. */
+  /**
+   * Gives the collector's threads that exist the priority of lookups, and the workers an {@link
+   * Affinity}.
+   */
   public static void hasten() {
     try {
       List<Integer> workers = threadsNamed("GC Thread#");

@@ -48,7 +48,7 @@ public enum ThreadPriority {
     grant(Linux.THIS_THREAD);
   }
 
-  /** The same for the thread that Linux knows by this number. */
+  /** Gives this priority to the thread that Linux knows by this number. */
   void grant(int thread) {
     if (!set(thread, nice)) {
       set(thread, 0);

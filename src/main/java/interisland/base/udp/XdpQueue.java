@@ -43,12 +43,12 @@ final class XdpQueue {
   /** The frames of replies, and then those of queries. */
   private final MemorySegment memory;
 
-  /** Its lock also guards {@link #toFill}. */
+  /** This ring's lock also guards {@link #toFill}. */
   private final XdpRing received;
 
   private final XdpRing toFill;
 
-  /** Its lock also guards {@link #sent}, the IDs and the free frames. */
+  /** This ring's lock also guards {@link #sent}, the IDs and the free frames. */
   private final XdpRing toSend;
 
   private final XdpRing sent;

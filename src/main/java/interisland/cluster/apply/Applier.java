@@ -150,7 +150,7 @@ public final class Applier {
     return witnesses;
   }
 
-  /** Any thread may read them. */
+  /** The effects of the applied entries. Any thread may read them. */
   public EffectLog effects() {
     return effects;
   }

@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
  * such an entry only on an operator's order.
  */
 public final class FailedEntries {
-  /** Until then it takes every voter's verdict, so that a slow node's success is not overruled. */
+  /**
+   * For this long, a ruling takes every voter's verdict, so that a slow node's success is not
+   * overruled.
+   */
   private static final long UNANIMOUS_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long REPEAT_MS = 500;

@@ -35,7 +35,7 @@ public final class Provenance {
   /** The tables that were not confirmed from their first row to their last; null for all. */
   private @Nullable Set<String> unconfirmedTables;
 
-  /** For some of those, the key before which all is confirmed. */
+  /** For some of the unconfirmed tables, the key before which all is confirmed. */
   private Map<String, byte[]> confirmedUpTo = Map.of();
 
   private boolean lostTie;

@@ -24,7 +24,7 @@ public final class ReplaceNotes {
     return Arrays.equals(store.get(key(order)), order.encode());
   }
 
-  /** Forgets those whose new member leaves, or whose old name comes back. */
+  /** Forgets the replacements whose new member leaves, or whose old name comes back. */
   static void follow(Store store, Operation.Voters change) {
     Member member = change.changed();
     boolean added = change.voters().contains(member);

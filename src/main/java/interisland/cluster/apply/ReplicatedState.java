@@ -83,7 +83,7 @@ public final class ReplicatedState {
   /** Where the stretch of entries began whose effects are being noted. */
   private long stretchFrom;
 
-  /** It holds an entry that every node must see for itself. */
+  /** Whether the stretch holds an entry that every node must see for itself. */
   private boolean stretchDisputed;
 
   public ReplicatedState(DataFolder data, SwappableStore store, ReplicatedMachine machine) {
@@ -292,7 +292,7 @@ public final class ReplicatedState {
     Tally before = tally(verdict.position());
     if (before.ruling() != Tally.Ruling.WAIT) {
       if (position == lastRuling()) {
-        machine.makeView(); // those who voted help to show no earlier one
+        machine.makeView(); // the nodes that voted help to show no earlier view
       }
       return new Nothing();
     }

@@ -75,7 +75,7 @@ public final class Witnesses {
 
   public void heard(Member from, PeerMessage.HasApplied reply) {
     if (reply.lastSkipped() > state.lastSkipped()) {
-      // That may be an entry which was applied here.
+      // The peer has skipped an entry that may have been applied here.
       return;
     }
     reached.merge(from, reply.position(), Math::max);

@@ -17,10 +17,10 @@ final class FencePeer {
   final Member member;
   final long id;
 
-  /** The newest position that it has said it built. Written under the register's lock. */
+  /** The newest position that the peer has said it built. Written under the register's lock. */
   volatile long built;
 
-  /** False while its last message says that it has started again, and has only a floor. */
+  /** False while the peer's last message says that it has started again, and has only a floor. */
   volatile boolean hasView = true;
 
   /** The beat in which it was last pinged out of turn. The fence loop owns it. */

@@ -81,7 +81,7 @@ final class Passing {
   private void tryOthers(FencePeer first, List<DatagramPacker.Item> sent, long since, long built) {
     sent.removeIf(item -> !outstanding.containsKey(item.number()));
     if (!sent.isEmpty() && answeredAt.getOrDefault(first.id, since) - since > 0) {
-      // That answer may have been its last.
+      // The first peer may have died since its last answer, so look again later.
       long now = loop.nanos();
       loop.schedule(SECOND_TRY_MS, () -> tryOthers(first, sent, now, built));
       return;

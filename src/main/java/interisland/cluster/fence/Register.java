@@ -33,8 +33,8 @@ final class Register {
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
-   * How far it may lag while no read awaits a later view. A node that is left behind serves nobody,
-   * and is left behind when the island is busiest.
+   * How far a peer may lag while no read awaits a later view. A node that is left behind serves
+   * nobody, and is left behind when the island is busiest.
    */
   private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -386,7 +386,7 @@ final class Register {
     return entered;
   }
 
-  /** Whether its floor is sure, so that it may reply to rounds. */
+  /** Whether this node's floor is sure, so that it may reply to rounds. */
   boolean counts() {
     return counts;
   }

@@ -35,7 +35,9 @@ public final class Rounds {
   /** Hears of reads as they settle. It must not call back into the rounds. */
   @FunctionalInterface
   public interface Listener {
-    /** So many of the oldest reads may show this view or, if it is null, are refused. */
+    /**
+     * The given number of reads, oldest first, may show this view or, if it is null, are refused.
+     */
     void settled(int reads, @Nullable View view);
   }
 

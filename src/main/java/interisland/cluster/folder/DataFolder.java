@@ -392,7 +392,10 @@ public final class DataFolder {
     return first;
   }
 
-  /** The same, from a checkpoint of its peers' that holds all that it ever acknowledged. */
+  /**
+   * Starts the folder anew from a peer's checkpoint, which holds all that this node ever
+   * acknowledged.
+   */
   public void refill(Checkpoint sealed, long nonce) {
     var _ = replace(sealed, nonce, true);
   }

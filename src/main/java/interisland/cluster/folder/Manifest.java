@@ -32,7 +32,7 @@ public record Manifest(long cluster, Mark mark, List<File> files) {
       return of(path, place, (_, _) -> {});
     }
 
-    /** The same, and the check reads those very bytes. */
+    /** Reads a file to describe it, and has the check read those very bytes. */
     static File of(String path, Path place, Checkpoint.Check check) {
       CRC32C checksum = new CRC32C();
       try (FileChannel channel = FileChannel.open(place)) {

@@ -36,9 +36,9 @@ public record ClusterStatus(
 
   /** Whether a node counts in quorums. */
   public enum Condition {
-    /** It has not read its folder yet, or its disk has failed. */
+    /** The node has not read its folder yet, or its disk has failed. */
     STOPPED,
-    /** Its folder is empty, old or damaged, and it waits for a fresh checkpoint. */
+    /** The node's folder is empty, old or damaged, and it waits for a fresh checkpoint. */
     RECOVERING,
     RUNNING
   }

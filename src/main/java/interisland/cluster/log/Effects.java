@@ -41,7 +41,8 @@ public record Effects(
   private static final int FILED_BYTES_A_BYTE = 8;
 
   /**
-   * The same for a value that must be expanded, and compressed again, however small it is stored.
+   * How many times quicker than redoing other bytes it is to expand a value and compress it again.
+   * This goes by the value's plain length, however small it is stored.
    */
   private static final int COMPRESSED_BYTES_A_BYTE = 2;
 
@@ -137,17 +138,17 @@ public record Effects(
     return header.getInt(HEADER_BYTES - Integer.BYTES);
   }
 
-  /** Its size in a message. */
+  /** The size of these effects in a message. */
   public int size() {
     return length + size(values);
   }
 
-  /** What it costs to fetch and redo, in bytes. */
+  /** What these effects cost to fetch and redo, in bytes. */
   public long weight() {
     return weightOfFrame() + size(values);
   }
 
-  /** What it costs to redo from the node's own disk, in the same unit. */
+  /** What these effects cost to redo from the node's own disk, in the unit of {@link #weight}. */
   public long ownWeight() {
     return weightOfFrame() + size(values) / FILED_BYTES_A_BYTE;
   }

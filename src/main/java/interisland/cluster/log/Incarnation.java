@@ -11,7 +11,7 @@ import interisland.base.codec.ByteWriter;
  * @param nonce tells apart copies that reached the same count
  */
 public record Incarnation(long origin, long count, long nonce) {
-  /** That of a node which does not trust its folder. */
+  /** The incarnation of a node which does not trust its folder. */
   public static final Incarnation NONE = new Incarnation(0, 0, 0);
 
   /** Whether a node at this incarnation must have forgotten something that it knew at the other. */

@@ -142,7 +142,7 @@ public final class LogStore implements AutoCloseable {
     return base;
   }
 
-  /** How many times entries were added since it was opened. */
+  /** How many times entries were added since the log was opened. */
   public long appends() {
     return appends;
   }
@@ -260,7 +260,7 @@ public final class LogStore implements AutoCloseable {
     promise(memberKey(PEER, peer), incarnation.write(new ByteWriter()));
   }
 
-  /** What it remembers of each peer. */
+  /** The incarnation that this node remembers of each peer. */
   public Map<Member, Incarnation> peers() {
     return byMember(PEER, Incarnation::read);
   }
@@ -301,7 +301,7 @@ public final class LogStore implements AutoCloseable {
     promise(OWNER, new ByteWriter().text(member));
   }
 
-  /** Whether it counts on an operator's word, which the peers have yet to hear of. */
+  /** Whether this node counts on an operator's word, which the peers have yet to hear of. */
   public boolean isVouched() {
     byte[] value = store.get(VOUCHED);
     return value != null && new ByteReader(value).u8() != 0;

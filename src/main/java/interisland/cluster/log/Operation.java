@@ -128,7 +128,7 @@ public sealed interface Operation {
 
   /** One piece of a batch. */
   record Item(Kind kind, byte[] bytes) {
-    /** By their codes in the log. */
+    /** The kinds, by their codes in the log. */
     private static final List<Kind> KINDS = List.of(Kind.COMMAND, Kind.PART, Kind.BARRIER);
 
     public enum Kind {

@@ -18,7 +18,7 @@ public interface ReplicatedMachine {
     /** As {@link ReplicatedMachine#redo}. */
     void redo(byte[] changes);
 
-    /** Makes it the machine's state. The store already holds the rest. */
+    /** Makes the draft the machine's state. The store already holds the rest. */
     void adopt(long position, List<Member> voters);
   }
 

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 public record Tally(Ruling ruling, List<Member> failedOn) {
   public static final Tally NONE = new Tally(Ruling.WAIT, List.of());
 
-  /** By their codes in the store. */
+  /** The rulings, by their codes in the store. */
   private static final List<Ruling> RULINGS = List.of(Ruling.WAIT, Ruling.APPLY, Ruling.SKIP);
 
   public enum Ruling {

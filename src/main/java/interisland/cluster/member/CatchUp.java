@@ -29,7 +29,10 @@ final class CatchUp {
   private long retryNanos;
   private long nextShortcutNanos;
 
-  /** It doubles whenever it runs out, so that a slow source is given long enough in the end. */
+  /**
+   * How long a fetch waits for its source. The wait doubles whenever it runs out, so that a slow
+   * source is given long enough in the end.
+   */
   private int patienceTicks = LEAST_PATIENCE_TICKS;
 
   /** The installer is given each copy, and whether it is fresh. It may move the copy's folder. */

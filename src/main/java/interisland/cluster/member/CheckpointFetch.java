@@ -113,7 +113,7 @@ final class CheckpointFetch {
       Checkpoint had = own.get();
       contents.files().stream().filter(file -> had.share(file, folder)).forEach(shared::add);
     } catch (UncheckedIOException | MalformedException _) {
-      // It has no checkpoint.
+      // This node has no checkpoint to share files with.
     }
   }
 

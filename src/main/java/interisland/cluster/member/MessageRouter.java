@@ -35,13 +35,13 @@ record MessageRouter(
 
     boolean leads();
 
-    /** Whether its state is known to be wrong, and it waits to leave the log. */
+    /** Whether the node's state is known to be wrong, and it waits to leave the log. */
     boolean isAstray();
 
     /** Leaves the log for good with this folder, to be refilled. */
     void distrust(String why);
 
-    /** Asks to be refilled, if it waits for that, has consent and knows of a leader. */
+    /** Asks to be refilled, if the node waits for that, has consent and knows of a leader. */
     void recover();
 
     /** Greets the peers now. */
@@ -60,7 +60,7 @@ record MessageRouter(
         if (hello.condition() == Condition.RECOVERING) {
           peers.consentToRefill(from);
           if (driver != null && driver.isLeader()) {
-            // It learns whom to ask from a greeting.
+            // A recovering peer learns whom to ask from a greeting.
             node.report();
           }
         }

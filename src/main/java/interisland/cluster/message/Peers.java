@@ -43,7 +43,7 @@ public final class Peers {
     /** When a message in its name last came from an address that is not believed. */
     @Nullable Long strayNanos;
 
-    /** When it last agreed to a refill of this node. */
+    /** When the peer last agreed to a refill of this node. */
     @Nullable Long consentNanos;
   }
 
@@ -172,7 +172,7 @@ public final class Peers {
       return false;
     }
     if (!envelope.receiver().equals(self)) {
-      // It is for whoever had this address before. This node's next greeting will put that right.
+      // The message is for whoever had this address before. Our next greeting puts that right.
       return false;
     }
     PeerMessage message = envelope.message();

@@ -43,7 +43,7 @@ final class Seats {
     known.forEach((peer, whereabouts) -> addresses.move(peer, whereabouts.address()));
   }
 
-  /** Keeps what it knows in this log from now on, or in memory alone if there is none. */
+  /** Keeps the peers' whereabouts in this log from now on, or in memory alone if there is none. */
   void keepIn(@Nullable LogStore trusted) {
     log = trusted;
     if (trusted != null && !trusted.whereabouts().equals(known)) {

@@ -33,7 +33,7 @@ final class PeerConnection {
   private static final int RETRY_MS = 100;
   private static final int REJECTED_RETRY_MS = 1000;
 
-  /** Unused for between one and two of these, it ends before the peer would give up on it. */
+  /** A connection ends after one to two such idle periods, before the peer would give up on it. */
   private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 3;
 
   /** Time enough for a handshake between two busy machines that have just started. */

@@ -27,7 +27,9 @@ public interface PeerNetwork {
   /** Sends a message to {@code host:port} without waiting, or drops it if the peer lags. */
   void send(String address, byte[] message);
 
-  /** The same, on a connection of its own, so that it waits behind nothing of {@link #send}'s. */
+  /**
+   * Sends a message on a connection of its own, so that it waits behind nothing of {@link #send}'s.
+   */
   default void sendApart(String address, byte[] message) {
     send(address, message);
   }

@@ -72,7 +72,9 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
     /** The log lacks entries that this node acknowledged to the present leader. */
     void forgot();
 
-    /** Catching up, it has passed an earlier removal of this node, and moved the horizon there. */
+    /**
+     * Catching up, this node has passed an earlier removal of itself, and moved the horizon there.
+     */
     void removed();
 
     void failed(RuntimeException cause);
@@ -221,7 +223,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
     stepAside(_ -> true);
   }
 
-  /** The same, but only to a voter that passes the test. */
+  /** Hands over to a voter that passes the test and could lead at once, if this node leads. */
   public void stepAside(Predicate<Member> better) {
     if (isLeader()) {
       voters().stream()

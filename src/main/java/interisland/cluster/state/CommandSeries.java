@@ -48,7 +48,7 @@ public final class CommandSeries {
     return series.result;
   }
 
-  /** The same with one command for each part. */
+  /** Proposes one command for each part, in order. */
   public static CompletableFuture<Integer> propose(
       StateContext replica, Iterator<byte[]> parts, PartCommand command) {
     return propose(

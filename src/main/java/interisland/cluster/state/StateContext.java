@@ -31,8 +31,8 @@ public interface StateContext {
   long elapsed();
 
   /**
-   * The same to the millisecond, as of when the command was proposed, for measuring waits. No wall
-   * clock moves it. A command that was held up has an earlier one than those before it.
+   * The elapsed time to the millisecond, as of when the command was proposed, for measuring waits.
+   * No wall clock moves it. A command that was held up has an earlier one than those before it.
    */
   long preciseElapsed();
 

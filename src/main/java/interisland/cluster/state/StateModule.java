@@ -18,7 +18,7 @@ public interface StateModule<C extends Command<?>> {
   /** Returns the command's result, or throws a refusal before changing anything. */
   Object apply(C command);
 
-  /** Rebuilds what it keeps in memory, after the store and the zones were replaced. */
+  /** Rebuilds what the module keeps in memory, after the store and the zones were replaced. */
   default void reload() {}
 
   /**
@@ -33,7 +33,7 @@ public interface StateModule<C extends Command<?>> {
   /** Ends a log entry, before its view is published. It may still change the state. */
   default void finishEntry() {}
 
-  /** Writes what it has buffered to the store, before a checkpoint. */
+  /** Writes what the module has buffered to the store, before a checkpoint. */
   default void flush() {}
 
   /**

@@ -145,7 +145,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     return Math.abs(counted - known.elapsed()) > toleranceMs ? known.elapsed() : counted;
   }
 
-  /** As last reported. It depends on the speed of a lab's clock. */
+  /** The clocks' tolerance as last reported. It depends on the speed of a lab's clock. */
   long toleranceMs() {
     return toleranceMs;
   }

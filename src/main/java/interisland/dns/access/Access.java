@@ -80,7 +80,8 @@ public final class Access {
   }
 
   /**
-   * As above, for the halves of an IPv6 or {@link Network#mapped} address. It allocates nothing.
+   * Whether a client may look up names, by the halves of an IPv6 or {@link Network#mapped} address.
+   * It allocates nothing.
    */
   public boolean mayLookUp(long high, long low) {
     for (Network network : lookupNetworks) {

@@ -21,7 +21,7 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
     return rights.contains(right) && ZonePattern.anyMatches(zones, apex);
   }
 
-  /** Whether it has each right and each pattern of another, or all zones. */
+  /** Whether this grant has each right and each pattern of another, or all zones. */
   public boolean includes(Grant other) {
     return rights.containsAll(other.rights)
         && (zones.contains(ZonePattern.ALL) || zones.containsAll(other.zones));

@@ -25,7 +25,10 @@ public interface SignedRequests {
     /** Sends one message without blocking. Ends when it has left, or fails if the client has. */
     CompletableFuture<?> send(byte[] message);
 
-    /** The same, but a datagram may wait for the loop's queued tasks, and leave with theirs. */
+    /**
+     * The same client's replies, in which a datagram may wait for the loop's queued tasks, and
+     * leave with theirs.
+     */
     default Replies gatheredOn(Executor loop) {
       return this;
     }

@@ -105,7 +105,10 @@ public record Bundle(Primary primary, List<Block> extensions, Block payloadBlock
     return datagram.length > 0 && Byte.toUnsignedInt(datagram[0]) == Items.OPEN;
   }
 
-  /** Whether its lifetime is over at this time. Its age block tells, if its source has no clock. */
+  /**
+   * Whether the bundle's lifetime is over at this time. Its age block tells, if its source has no
+   * clock.
+   */
   public boolean isExpired(long unixMs) {
     long now = unixMs - Primary.DTN_EPOCH_MS;
     long created = primary.creationTime();

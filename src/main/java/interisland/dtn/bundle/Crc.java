@@ -32,7 +32,7 @@ public enum Crc {
     return width / 2;
   }
 
-  /** How many items it adds to its block's array. */
+  /** How many items this checksum adds to its block's array. */
   int items() {
     return this == NONE ? 0 : 1;
   }

@@ -26,7 +26,10 @@ public final class AddressBook {
     this.store = store;
   }
 
-  /** Each is an IP address and a port. It is the same map until something changes. */
+  /**
+   * Each site's addresses, as an IP address and a port. The map is the same object until something
+   * changes.
+   */
   public Map<String, List<String>> all() {
     return all;
   }

@@ -10,7 +10,7 @@ record Audience(Kind kind, String party) {
   enum Kind {
     ALL,
     BRIEFED,
-    /** Those that hold the whole directory, and the party, if one is named. */
+    /** The neighbours that hold the whole directory, and the party, if one is named. */
     UNBRIEFED,
     ONLY
   }

@@ -37,14 +37,17 @@ final class Briefings {
   private static final class Account {
     String site = "";
 
-    /** Whether it has outgrown its excerpt, and is sent every statement. */
+    /** Whether the site has outgrown its excerpt, and is sent every statement. */
     boolean complete;
 
     NavigableSet<String> topics = new TreeSet<>();
     List<Name> names = List.of();
     List<ZonePattern> patterns = List.of();
 
-    /** What its next briefing must hold: all that it should know, or these topics and answers. */
+    /**
+     * What the site's next briefing must hold: all that it should know, or these topics and
+     * answers.
+     */
     boolean owedAll;
 
     NavigableSet<String> owedTopics = new TreeSet<>();
@@ -96,7 +99,7 @@ final class Briefings {
         });
   }
 
-  /** All that have an account. One that has asked for everything may be no neighbour. */
+  /** The sites that have an account. A site that has asked for everything may be no neighbour. */
   Set<String> sites() {
     return accounts.keySet();
   }

@@ -71,7 +71,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     chore = new LeaderTask(replica, this::due);
   }
 
-  /** Gives it the means to reach other parties, before it is founded or loaded. */
+  /** Gives the directory the means to reach other parties, before it is founded or loaded. */
   public void connect(Notices means) {
     notices = means;
     means.listen(packet -> gossip().receive(packet));

@@ -489,8 +489,8 @@ final class FederationState {
   }
 
   /**
-   * Whether it is an authority's, and cannot change how an authority's next is judged. A run of
-   * these is saved and indexed once.
+   * Whether the statement is an authority's, and cannot change how an authority's next is judged. A
+   * run of these is saved and indexed once.
    */
   private boolean isRoutine(Statement statement) {
     return isAuthority(statement.issuer())

@@ -120,8 +120,8 @@ final class Gossip {
   }
 
   /**
-   * The same, but what we have read still counts. A neighbour that we cannot yet tell of the new
-   * life goes on from there.
+   * Begins a new life and offers our log again, but what we have read of the neighbours' logs still
+   * counts. A neighbour that we cannot yet tell of the new life goes on from there.
    */
   void resume(long now) {
     begin(now > life ? now : after(life), GossipState::offerAgain);
@@ -250,7 +250,10 @@ final class Gossip {
         || lacksAfter(peer(name), reminded.getOrDefault(name, 0L));
   }
 
-  /** Custody holds it until the neighbour has it, so it is not repeated. */
+  /**
+   * Sends a neighbour what it lacks. Custody holds this reminder until the neighbour has it, so it
+   * is not repeated.
+   */
   void remind(String neighbour) {
     briefings.oweAll(neighbour);
     writeBriefing(neighbour);

@@ -10,12 +10,12 @@ final class GossipState {
 
   String name = "";
 
-  /** Its latest life, and how far we have read its log in that life. */
+  /** The party's latest life, and how far we have read its log in that life. */
   long life;
 
   long read;
 
-  /** How far we have sent it our log, and how far it says that it has read. */
+  /** How far we have sent the party our log, and how far it says that it has read. */
   long sent = NOTHING;
 
   long confirmed = NOTHING;
@@ -25,19 +25,20 @@ final class GossipState {
   long gave;
 
   /**
-   * It was founded from our directory at this position, and so knows the parties that had joined.
+   * The party was founded from our directory at this position, and so knows the parties that had
+   * joined.
    */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   long foundedAt;
 
-  /** Whether it has yet to acknowledge an empty batch, and whether it has just done so. */
+  /** Whether the party has yet to acknowledge an empty batch, and whether it has just done so. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean hailed;
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean listening;
 
-  /** The version of our keys that it knows, and the one that we last asked about. */
+  /** The version of our keys that the party knows, and the one that we last asked about. */
   long keysKnown = NOTHING;
 
   long keysAsked = NOTHING;
@@ -47,7 +48,9 @@ final class GossipState {
 
   int repeats;
 
-  /** One of us has begun a new life, and each reads the other's log from its start. */
+  /**
+   * The party or this island has begun a new life, and each reads the other's log from its start.
+   */
   void restart() {
     read = 0;
     offerAgain();
@@ -61,7 +64,7 @@ final class GossipState {
     gave = 0;
   }
 
-  /** How far it is known to have our log. */
+  /** How far the party is known to have our log. */
   long has() {
     return gave == 0 ? confirmed : Math.max(confirmed, gave);
   }

@@ -40,7 +40,7 @@ record Notice(long life, long readerLife, Body body) {
 
   record KeysAnswer(long version) implements Body {}
 
-  /** Of a kind that this version does not know. */
+  /** A notice of a kind that this version does not know. */
   record Other() implements Body {}
 
   /** The context in which notices are sealed. */

@@ -112,7 +112,7 @@ record Statement(String issuer, long version, Body body) {
   sealed interface Transfer extends Body {
     long generation();
 
-    /** What it adds to the record of its suffix. */
+    /** What the statement adds to the record of its suffix. */
     Title title();
 
     /** Whether the federation has this step, or a deed that has overtaken it. */

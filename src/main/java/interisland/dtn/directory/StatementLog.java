@@ -75,7 +75,7 @@ final class StatementLog {
     return last;
   }
 
-  /** Whether it has that statement, or a plan that replaces it. */
+  /** Whether the log has this statement, or a plan that replaces it. */
   boolean covers(String subject, long version) {
     NavigableMap<Long, Long> versions = positionsOf(subject);
     return isPlan(subject) ? versions.ceilingKey(version) != null : versions.containsKey(version);

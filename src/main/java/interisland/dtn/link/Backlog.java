@@ -81,7 +81,7 @@ final class Backlog {
 
   private final Set<String> silent = new HashSet<>();
 
-  /** Those of the silent that are not leaves. Only they can be in the way to another party. */
+  /** The silent neighbours that are not leaves. Only they can be in the way to another party. */
   private final Set<String> obstructing = new TreeSet<>();
 
   private final Map<String, Hold> holds = new HashMap<>();
@@ -253,7 +253,10 @@ final class Backlog {
     return holds.getOrDefault(neighbour, Hold.NONE);
   }
 
-  /** It ends at an agent, if the neighbour is behind one. */
+  /**
+   * The first leg of the way to a neighbour. The leg ends at an agent, if the neighbour is behind
+   * one.
+   */
   private Leg firstLegTo(String neighbour) {
     return topology
         .between(topology.self(), neighbour, clock.now())

@@ -18,7 +18,10 @@ final class Batcher {
   /** The most that a frame in a batch adds to its packet. */
   private static final int FRAME_BYTES = 24;
 
-  /** It bounds how long a bundle keeps a link from the urgent one behind it. */
+  /**
+   * How long bulk packets are gathered, which bounds how long their bundle keeps a link from the
+   * urgent one behind it.
+   */
   private static final long BULK_MS = 250;
 
   private static final long URGENT_MS = 25;

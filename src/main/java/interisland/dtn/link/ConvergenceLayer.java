@@ -62,7 +62,7 @@ public interface ConvergenceLayer {
     sendPaid(party, new byte[KEEPALIVE_BYTES], false, paid);
   }
 
-  /** That party does not answer, so try another of its addresses if it has any. */
+  /** The party does not answer, so try another of its addresses if it has any. */
   default void silent(String party) {}
 
   /** The most of a contact's rate that spare repair may take, from 0 to 1. */

@@ -53,14 +53,14 @@ final class Copies {
     this.unconfirmed = unconfirmed;
   }
 
-  /** Call it while the window is open, before all else. */
+  /** Counts the time in contact. Call it while the window is open, before all else. */
   void passTime(Window window, long now) {
     inContact += Math.max(0, now - Math.max(passedAt, window.startMs()));
     passedAt = now;
   }
 
   /**
-   * @param firstAgeMs when its first copy is due
+   * @param firstAgeMs when the packet's first copy is due
    * @param reportable whether the plan has a way back
    */
   void add(Frame.Lone frame, Window window, long firstAgeMs, boolean reportable) {

@@ -37,7 +37,8 @@ public final class Custody {
   /** Makes packets from references, on any thread. */
   public interface Maker {
     /**
-     * The same bytes until a key changes, or null once the packet need not go.
+     * Makes the packet that a reference names. It gives the same bytes until a key changes, or null
+     * once the packet need not go.
      *
      * @param offset the packet's place among those that were added with the reference
      * @param asSent whether to give null, too, if a key has changed since the reference was made

@@ -52,7 +52,7 @@ public record CustodyQueue(
     return straight(Packet.LOWEST_PRIORITY, neighbour);
   }
 
-  /** What its packets are, for an operator. */
+  /** What this queue's packets are, for an operator. */
   String contents() {
     return switch (priority) {
       case Packet.ACK_PRIORITY, Packet.ROUTINE_PRIORITY -> "acknowledgements";

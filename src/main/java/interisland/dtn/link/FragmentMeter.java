@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class FragmentMeter {
   private static final int PACKETS_A_MARK = 4;
 
-  /** As many datagrams as a sample of whole packets has, or more. */
+  /**
+   * The least bytes that a sample covers: as many datagrams as a sample of whole packets has, or
+   * more.
+   */
   private static final int SAMPLE_BYTES = 16_000;
 
   private Frame.@Nullable Count start;

@@ -101,7 +101,7 @@ sealed interface Frame {
    */
   record Invitation() implements Frame {}
 
-  /** Its bundle is padded to so many bytes, and never split. */
+  /** Tests whether a bundle of this size gets through. The bundle is padded, and never split. */
   record SizeProbe(int bytes) implements Frame {}
 
   /** A {@link SizeProbe} of so many bytes has come. */

@@ -194,7 +194,7 @@ final class HopSender implements OutboundSession.Outcomes {
     boolean late = now - Math.max(Math.min(now, expectantSince), answeredAt) > lateMs(timing);
     backlog.setHold(
         neighbour, silent ? hold(timing, now) : late ? Backlog.Hold.LATE : Backlog.Hold.NONE);
-    // One whose plan has run out cannot report until the next has reached it.
+    // A neighbour whose plan has run out cannot report until the next has reached it.
     if ((!silent || answeredOnly) && size.shrinksOnAnswer(now)) {
       rate.forget(); // it took the packets that were too large for signs of a full link
     }
@@ -362,7 +362,10 @@ final class HopSender implements OutboundSession.Outcomes {
         : Backlog.Hold.PROBED;
   }
 
-  /** It may be silent only because its plan has run out, and a notice brings it the next. */
+  /**
+   * A notice to repeat to a silent neighbour, if one is due. The neighbour may be silent only
+   * because its plan has run out, and a notice brings it the next.
+   */
   private @Nullable Frame notice(Window window, Timing timing, long now) {
     long pauseMs =
         Math.max(

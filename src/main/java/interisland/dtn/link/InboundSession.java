@@ -81,7 +81,10 @@ final class InboundSession {
     take(source, now);
   }
 
-  /** It says nothing of the loss to expect, since it may be any of its copies. */
+  /**
+   * Takes a lone packet. Its arrival says nothing of the loss to expect, since it may be any of its
+   * copies.
+   */
   void lone(Frame.Source source, long now) {
     loneReports = LONE_REPORTS;
     askIfKept(source.sequence(), now);
@@ -221,7 +224,7 @@ final class InboundSession {
     decoder = null;
   }
 
-  /** Frees those that only spare repair may mention. */
+  /** Frees the symbols that only spare repair may mention. */
   void forget() {
     if (stripes.span.size() > 0) {
       stripes = new StripeDecoder(this::learn);

@@ -9,7 +9,7 @@ import interisland.federation.plan.Window;
  * with a probe, which proves who we are.
  */
 final class Keepalive {
-  /** No NAT is further from its neighbour. */
+  /** A link with a longer delay is taken to have no NAT on it, and needs no keepalives. */
   private static final long MAX_DELAY_MS = 3000;
 
   /** Many forget a flow after 30 s. */

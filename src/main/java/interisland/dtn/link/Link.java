@@ -589,7 +589,7 @@ public final class Link {
     }
   }
 
-  /** They count as sent. */
+  /** Makes the datagrams that carry a frame, and counts them as sent. */
   private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {

@@ -37,7 +37,7 @@ public record MulticastPacket(Packet label, List<Addressee> addressees, byte[] s
         new Packet(source, SEVERAL, priority, false, 0, NOTHING), addressees, NOTHING);
   }
 
-  /** The same shared payload in place of these stream frames. */
+  /** This packet with one shared payload in place of its addressees' stream frames. */
   public MulticastPacket enclosing(byte[] bytes) {
     return new MulticastPacket(
         label,

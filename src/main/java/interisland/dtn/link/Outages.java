@@ -39,7 +39,10 @@ final class Outages {
   /** A one-way link is first avoided for so many times the wait that made it doubtful. */
   private static final int WAITS_IN_DOUBT = 4;
 
-  /** It is tried again after this long at most, unless the other way is slower still. */
+  /**
+   * A doubtful one-way link is tried again after this long at most, unless the other way is slower
+   * still.
+   */
   private static final long MOST_DOUBT_MS = Duration.ofHours(6).toMillis();
 
   private record Doubt(long lastsMs, long until) {}

@@ -36,7 +36,9 @@ final class OutboundSession {
 
     void overdue(CustodyQueue lane, long from, long to);
 
-    /** So many more have come by themselves, and so many more have not. */
+    /**
+     * The neighbour reports how many more packets have come without repair, and how many have not.
+     */
     void observed(long arrived, long missed);
 
     /** Packets of up to this size, which left at that time, were confirmed or given up. */

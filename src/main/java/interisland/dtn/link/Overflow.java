@@ -37,7 +37,7 @@ final class Overflow {
   /** Bytes sent by the quickest way since the queue was last empty. */
   private long unbroken;
 
-  /** Bytes sent by that way that its narrowest link has yet to carry. */
+  /** Bytes sent by the quickest way that its narrowest link has yet to carry. */
   private double onward;
 
   private long onwardAt;
@@ -126,7 +126,9 @@ final class Overflow {
     return best;
   }
 
-  /** Each is the quickest of those that are wider than the one before. */
+  /**
+   * The ever wider ways to the destination. Each is the quickest that is wider than the one before.
+   */
   private List<Route> wider() {
     if (wider == null) {
       wider = new ArrayList<>();

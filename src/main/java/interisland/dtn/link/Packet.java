@@ -26,7 +26,7 @@ public record Packet(
   public static final int MAX_BYTES = 1365;
   public static final int LOWEST_PRIORITY = 7;
 
-  /** That of the streams' acknowledgements. */
+  /** The priority of the streams' acknowledgements. */
   public static final int ACK_PRIORITY = 0;
 
   /** Up to this priority, packets are mostly acknowledgements, for which nobody waits. */
@@ -41,7 +41,7 @@ public record Packet(
   private static final int AWAITED = 0x80;
   private static final int PULSE = 0x40;
 
-  /** That of the directory, whose messages are never awaited. */
+  /** The priority of the directory, whose messages are never awaited. */
   public static final int NOTICE_PRIORITY = 2;
 
   public Packet(

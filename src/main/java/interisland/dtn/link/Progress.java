@@ -38,7 +38,7 @@ public record Progress(
     return new Progress(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   }
 
-  /** What still holds if its sender has been replaced. */
+  /** What still holds if the sender has been replaced. */
   public Progress ofDeposed() {
     return new Progress(List.of(), ended, released);
   }

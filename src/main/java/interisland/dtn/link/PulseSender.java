@@ -19,7 +19,7 @@ final class PulseSender {
 
   private static final int MAX_TIMED = 1024;
 
-  /** A receiver remembers so many, so that it takes none twice. */
+  /** A receiver remembers this many pulses, so that it takes none twice. */
   private static final int REMEMBERED = 8;
 
   private record Kind(long source, long destination, int priority, long topic) {}

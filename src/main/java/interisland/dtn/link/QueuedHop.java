@@ -70,7 +70,7 @@ final class QueuedHop {
   }
 
   /**
-   * @param urgent whether it is of a kind that is never many, and so need not wait its turn
+   * @param urgent whether the packet is of a kind that is never many, and so need not wait its turn
    */
   boolean admits(boolean urgent, Timing timing, long now) {
     AgentQueue agents = timing.agents(now);

@@ -99,7 +99,7 @@ final class SpareSchedule {
 
   void spareSent(int symbolBytes) {
     int bytes = symbolBytes + BundleFraming.MAX_PACKET_BYTES - Packet.MAX_BYTES;
-    // One that is larger than was reckoned with must not take more than the share.
+    // A repair that is larger than was reckoned with must not take more than the share.
     owed -= Math.max(1, (double) bytes / packetBytes);
     packetBytes = bytes;
   }

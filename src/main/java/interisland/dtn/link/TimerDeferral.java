@@ -20,7 +20,10 @@ public final class TimerDeferral<W> {
   private final int cheapPackets;
   private Map<W, Integer> steps = Map.of();
 
-  /** So few packets cost less to send again than to wait for. */
+  /**
+   * A wait for no more than {@code cheapPackets} packets is not worth deferring: they cost less to
+   * send again.
+   */
   public TimerDeferral(int cheapPackets) {
     this.cheapPackets = cheapPackets;
   }

@@ -7,6 +7,6 @@ final class Waiting {
   /** The least time that any of them is known to have been on its way. */
   long ageMs = Long.MAX_VALUE;
 
-  /** Those below this index were here when a contact with their destination ended. */
+  /** The packets below this index were here when a contact with their destination ended. */
   long strandedBelow;
 }

@@ -18,7 +18,7 @@ public record Echo(long elapsed, long sentAt, long sinceMs) {
   /** In a fast lab the slack is a second of real time. */
   private static final int SLACKS_A_TOLERANCE = 30;
 
-  /** It proves nothing. */
+  /** An echo that proves nothing. */
   public static final Echo NONE = new Echo(0, 0, 0);
 
   public static Echo read(ByteReader in) {

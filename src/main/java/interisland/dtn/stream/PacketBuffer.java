@@ -32,7 +32,10 @@ final class PacketBuffer implements Link.Keeper {
   private static final long FOLLOWER_PATIENCE_MS = 1000;
   private static final long POLL_MS = 100;
 
-  /** Of our own messages, which the command also applies: about three segments of a feed. */
+  /**
+   * The fragments of our own messages in one command, which the command also applies: about three
+   * segments of a feed.
+   */
   private static final int BATCH_FRAGMENTS = 56;
 
   /**
@@ -66,7 +69,7 @@ final class PacketBuffer implements Link.Keeper {
 
   private record Waiting(Arrival arrival, long since) {}
 
-  /** Each has at most one command under way. */
+  /** A queue of arrivals, urgent or bulk. Each queue has at most one command under way. */
   private static final class Line {
     final Map<Id, Waiting> waiting = new LinkedHashMap<>();
     final long maxGatherMs;

@@ -24,7 +24,7 @@ final class PeerStreams {
     /** The fragments below this were written before the other's epoch was known. */
     public long unnamedBelow;
 
-    /** How many {@link SharedBodies} it holds. */
+    /** How many {@link SharedBodies} this stream holds. */
     public long shares;
 
     public long delivered;
@@ -83,11 +83,11 @@ final class PeerStreams {
   /** When we last found that we had forgotten messages within an epoch, or 0. */
   public long startedOverAt;
 
-  /** Whether this island has been restored since then. */
+  /** Whether this island has been restored since {@link #startedOverAt}. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean restoredSince;
 
-  /** 0 until we have heard from it. */
+  /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
 
   public boolean outgoingRenewed;
@@ -97,7 +97,7 @@ final class PeerStreams {
   /** Set when we were restored, until the readers have been told. */
   public boolean owesRestart;
 
-  /** Counts its acknowledgements, which show that it is alive. */
+  /** Counts the other island's acknowledgements, which show that it is alive. */
   public long acks;
 
   /** The mission time of its last packet, or 0. */
@@ -125,8 +125,8 @@ final class PeerStreams {
   }
 
   /**
-   * Whether it has answered, but kept none of the fragments that named no epoch. An island that has
-   * had an earlier life does that.
+   * Whether the other island has answered, but kept none of the fragments that named no epoch. An
+   * island that has had an earlier life does that.
    */
   boolean refusedUnnamed() {
     return acks > 0

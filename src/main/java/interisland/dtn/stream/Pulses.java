@@ -9,7 +9,7 @@ import java.util.List;
  * all channels, so that none is read twice or after a later one. It is stored as Cbor.
  */
 final class Pulses {
-  /** Of those that wait for earlier messages, only the latest are kept. */
+  /** Of the pulses that wait for earlier messages, only the latest are kept. */
   private static final int MAX_WAITING = 16;
 
   /** The number of the last that was written. */
@@ -22,7 +22,8 @@ final class Pulses {
   public List<StreamFrame.Pulse> waiting = new ArrayList<>();
 
   /**
-   * Returns whether it is kept, which it is unless a later pulse or message has overtaken it.
+   * Returns whether the pulse is kept, which it is unless a later pulse or message has overtaken
+   * it.
    *
    * @param delivered how many of its channel's fragments have been read
    */
@@ -41,7 +42,7 @@ final class Pulses {
     return true;
   }
 
-  /** Takes out those that follow no more than so many of a channel's fragments. */
+  /** Takes out the pulses that follow no more than so many of a channel's fragments. */
   List<StreamFrame.Pulse> takeDue(Transport.Channel channel, long delivered) {
     if (waiting.isEmpty()) {
       return List.of();

@@ -54,7 +54,7 @@ final class Reassembly {
     this.topology = topology;
   }
 
-  /** Whether it has so many fragments, and they end several messages. */
+  /** Whether at least this many fragments have been gathered, and they end several messages. */
   boolean hasMessagesOf(int count) {
     return fragments.size() >= count && ends > 1;
   }

@@ -66,7 +66,9 @@ final class RetransmitTimer {
           .anyMatch(lane -> custody.holdsBelow(lane.getKey(), lane.getValue()));
     }
 
-    /** Whether it has this fragment, and may still be held in a lane that islands share. */
+    /**
+     * Whether these fragments include this one, and may still be held in a lane that islands share.
+     */
     boolean isShared(Custody custody, long number) {
       return from <= number
           && number < to

@@ -336,12 +336,14 @@ final class StreamState {
       announceRestart(them);
     }
     if (streamFrame.theirEpoch() == 0 && correspondents.mayHaveForgotten(them)) {
-      // It may be a replay. If not, it comes again once an acknowledgement has named our epoch.
+      // The frame may be a replay. If not, it comes again once an acknowledgement has named our
+      // epoch.
       them.owesAck = true;
       return;
     }
     if (streamFrame.theirEpoch() != 0 && streamFrame.theirEpoch() != them.announcedEpoch()) {
-      // It was meant for an earlier life of ours, and an acknowledgement tells them of this one.
+      // The frame was meant for an earlier life of ours, and an acknowledgement tells them of this
+      // one.
       them.owesAck |= streamFrame.theirEpoch() < them.announcedEpoch();
       // A wrong clock can give an earlier life the later epoch, but they would never have
       // acknowledged this one then.
@@ -373,7 +375,9 @@ final class StreamState {
     }
   }
 
-  /** One that is out of place is acknowledged, which tells a sender that has gone back in time. */
+  /**
+   * A pulse that is out of place is acknowledged, which tells a sender that has gone back in time.
+   */
   private void keep(PeerStreams them, StreamFrame.Pulse pulse) {
     long delivered = them.on(pulse.channel()).delivered;
     boolean kept = pulse.renewed() == them.incomingRenewed && them.pulses.add(pulse, delivered);
@@ -431,7 +435,10 @@ final class StreamState {
     }
   }
 
-  /** Whether they have had what we have not written, or we lack a fragment that we acknowledged. */
+  /**
+   * Whether the other island has had what we have not written, or we lack a fragment that we
+   * acknowledged.
+   */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
     if (ack.renewed() == them.outgoingRenewed && ack.pulse() > them.pulses.sent) {
       return true;

@@ -65,7 +65,7 @@ final class StreamTable {
     return all.values();
   }
 
-  /** Those that have yet to acknowledge something. */
+  /** The streams of the islands that have yet to acknowledge something. */
   List<PeerStreams> awaited() {
     return select(unacknowledged, them -> them.unacknowledged() > 0);
   }

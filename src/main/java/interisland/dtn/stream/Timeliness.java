@@ -36,7 +36,7 @@ final class Timeliness {
     }
   }
 
-  /** Their time in their last packet, and our elapsed time when it arrived. */
+  /** The other island's time in its last packet, and our elapsed time when it arrived. */
   private @Nullable Pair heard;
 
   /** Our time and their elapsed time that give the latest bound. */

@@ -23,7 +23,10 @@ public interface Transport {
   /** A command delivers messages until they come to this. A byte counts as 1. */
   int WORK_A_COMMAND = 32 << 10;
 
-  /** Each has one owner. They go in this order, but {@link #BULK} takes turns with deltas. */
+  /**
+   * The kinds of message, each with one owner. They are sent in this order, but {@link #BULK} takes
+   * turns with deltas.
+   */
   enum Channel {
     /** Subscriptions and acknowledgements of feeds. */
     CONTROL,
@@ -34,7 +37,7 @@ public interface Transport {
     DELTA,
     COPY;
 
-    /** Its number on the link and on disk. */
+    /** The channel's number on the link and on disk. */
     @SuppressWarnings("EnumOrdinal") // the order is the format
     int code() {
       return ordinal();

@@ -11,7 +11,7 @@ public record TcpAddress(Protocol protocol, InetSocketAddress socket) {
     /** ION's simple layer, in which only the end that has dialled sends. */
     STCP;
 
-    /** Its name in a config. */
+    /** The protocol's name in a config. */
     public String label() {
       return name().toLowerCase(Locale.ROOT);
     }

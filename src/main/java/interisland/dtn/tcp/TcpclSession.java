@@ -48,7 +48,10 @@ final class TcpclSession extends Session {
   private static final int REJECT_UNKNOWN = 1;
   private static final int REJECT_UNEXPECTED = 3;
 
-  /** Each is acknowledged, so that even a link of 2.4 kbit/s is seen to move. */
+  /**
+   * The largest segment that is sent. Each is acknowledged, so that even a link of 2.4 kbit/s is
+   * seen to move.
+   */
   private static final int SEGMENT_BYTES = 4096;
 
   private static final int LEAST_SEGMENT_BYTES = 64;

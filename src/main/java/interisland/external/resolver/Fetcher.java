@@ -322,7 +322,7 @@ final class Fetcher {
         partlyAnswered.put(name, new Replies(finding.reusable(), beganAt, until));
       }
       if (held == null) {
-        // It may be refreshing. And only a time of its own can show that the name is old.
+        // The resolver may be refreshing. And only a time of its own can show that the name is old.
         if (finding.stale() && (failures == 0)) {
           return fail(Inquiry.EXPIRED);
         }

@@ -262,7 +262,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     trimming.lead();
   }
 
-  /** It is a command of its own, since a reply is being written when a name is wanted. */
+  /** Trimming is a command of its own, since a reply is being written when a name is wanted. */
   private @Nullable OutsideCommand nextTrim() {
     for (OutsideZone zone : zones.values()) {
       if (zone.size() > way(zone.apex).maxNames() && !zone.isAtCeiling()) {

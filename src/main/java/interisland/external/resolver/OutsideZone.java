@@ -142,7 +142,10 @@ final class OutsideZone {
     new SerialLimits(replica).of(apex, serial()).admit(serial(), serial() + 1);
   }
 
-  /** It changes nothing, so a leader may ask it. */
+  /**
+   * Whether the zone's next serial would pass its ceiling. This changes nothing, so a leader may
+   * ask.
+   */
   boolean isAtCeiling() {
     return !new SerialLimits(replica).allowsNext(apex, serial());
   }

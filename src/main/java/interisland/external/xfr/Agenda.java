@@ -37,7 +37,7 @@ public final class Agenda {
     public static final Next NEVER = new Next(-1, false);
   }
 
-  /** Its future ends on the state loop, and never fails. */
+  /** The work for one name. Its future ends on the state loop, and never fails. */
   @FunctionalInterface
   public interface Job {
     CompletableFuture<Next> start(Name name, int failuresInARow);

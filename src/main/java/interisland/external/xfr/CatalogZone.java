@@ -18,7 +18,7 @@ final class CatalogZone {
 
   private CatalogZone() {}
 
-  /** Its members by apex. A broken catalog is refused whole. */
+  /** The catalog's members by apex. A broken catalog is refused whole. */
   static SortedMap<Name, Source> members(Zone zone, Source catalog) {
     List<Rr> versions = records(zone, below("version", zone.apex()), Type.TXT);
     if (versions.size() != 1 || !Arrays.equals(versions.getFirst().data(), VERSION)) {

@@ -69,10 +69,10 @@ final class Check {
   /** Whatever the primary says was true at this time or later. */
   final long beganAt;
 
-  /** Its place among the checks of this node. */
+  /** This check's place among the checks of this node. */
   final long turn;
 
-  /** Whether it has asked for the whole zone. */
+  /** Whether this check has asked for the whole zone. */
   boolean copied;
 
   private boolean doubted;

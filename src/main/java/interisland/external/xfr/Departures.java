@@ -132,7 +132,10 @@ final class Departures {
     return held != null;
   }
 
-  /** Its newcomers stay so, as they stay followed and the catalog may be followed again. */
+  /**
+   * Forgets a catalog. Its newcomers stay so, as they stay followed and the catalog may be followed
+   * again.
+   */
   void forget(Name catalog) {
     put(catalog, NOTHING);
   }

@@ -46,7 +46,7 @@ public record DnsClient(Dialer dialer, Clock clock) {
     return ask(server, query, null);
   }
 
-  /** The same with EDNS, and again without it if the server cannot read that (RFC 6891, 7). */
+  /** Asks with EDNS, and again without it if the server cannot read that (RFC 6891, 7). */
   public CompletableFuture<Message> askWithEdns(Server server, Message query) {
     Message extended = query.clone();
     extended.addRecord(new OPTRecord(UDP_BYTES, 0, 0), Section.ADDITIONAL);
@@ -103,7 +103,7 @@ public record DnsClient(Dialer dialer, Clock clock) {
         : failure;
   }
 
-  /** The same for people. */
+  /** A failure's cause, in words for people. */
   public static String explain(Throwable failure) {
     Throwable cause = cause(failure);
     return cause instanceof PortUnreachableException

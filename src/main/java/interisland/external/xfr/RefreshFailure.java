@@ -12,7 +12,7 @@ public record RefreshFailure(Kind kind, String cause) {
         .formatted(Integer.toUnsignedString(theirs), Integer.toUnsignedString(ours));
   }
 
-  /** Each has an alarm. */
+  /** The kinds of failure, each with its alarm. */
   public enum Kind {
     UNREACHABLE(AlarmKind.PRIMARY_UNREACHABLE),
     BEHIND(AlarmKind.PRIMARY_BEHIND),

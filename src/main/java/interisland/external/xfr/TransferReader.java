@@ -47,7 +47,7 @@ final class TransferReader {
 
   record Whole(Zone zone) implements Result {}
 
-  /** They lead on, without a hole, from the serial that was asked from. */
+  /** Deltas that lead on, without a hole, from the serial that was asked from. */
   record Deltas(List<Delta> deltas) implements Result {}
 
   private final Name apex;

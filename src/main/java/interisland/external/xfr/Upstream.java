@@ -447,7 +447,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.left(apex);
     join(heir);
     departures.count(next, 0, 1);
-    // Its alarm is out of date, and so is any check of it that is under way.
+    // That catalog's alarm is out of date, and so is any check of it that is under way.
     catalogs.revise(next, catalogs.revision(next));
     doubted.put(next, true);
     makeDue(next);

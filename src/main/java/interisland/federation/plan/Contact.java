@@ -70,7 +70,7 @@ public record Contact(
     this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, 0);
   }
 
-  /** The same with a cap of so many bytes a day, or none for 0. */
+  /** This contact with a cap of so many bytes a day, or none for 0. */
   public Contact capped(long bytes) {
     return new Contact(
         from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, bytes);
@@ -104,7 +104,7 @@ public record Contact(
     return Optional.empty();
   }
 
-  /** Its first window that ends after this time. */
+  /** The contact's first window that ends after this time. */
   public Optional<Window> windowAfter(long time) {
     if (endMs <= startMs || bitsPerSecond <= 0 || (time >= endMs && everyMs <= 0)) {
       return Optional.empty();

@@ -57,7 +57,7 @@ public final class Plan {
     return all != null && all.size() == 1 && all.contains(hub);
   }
 
-  /** Those that the party has a contact with, in either direction, sorted by name. */
+  /** The parties that this party has a contact with, in either direction, sorted by name. */
   public List<String> neighbours(String party) {
     return List.copyOf(neighbours.getOrDefault(party, Collections.emptySortedSet()));
   }

@@ -117,7 +117,10 @@ public final class Routes {
     return there.isPresent() ? arrival(to, from, there.getAsLong()) : there;
   }
 
-  /** The same, round these parties both ways. Where there is no way round, it is by the plan. */
+  /**
+   * The end of a round trip that avoids these parties both ways. Where there is no way round, it is
+   * by the plan.
+   */
   public OptionalLong roundTrip(String from, String to, long time, Set<String> avoid) {
     return route(from, to, time, 0, avoid)
         .flatMap(there -> route(to, from, there.arrivalMs(), 0, avoid))

@@ -21,7 +21,7 @@ public record Window(
     return maxBytesPerDay > 0;
   }
 
-  /** Whether its cap is too low for all that an idle link usually carries. */
+  /** Whether the window's cap is too low for all that an idle link usually carries. */
   public boolean isScarce() {
     return isCapped() && maxBytesPerDay < AMPLE_BYTES_PER_DAY;
   }
@@ -57,7 +57,7 @@ public record Window(
     return (long) Math.ceil(bytes * BIT_MILLISECONDS_PER_BYTE / bitsPerSecond);
   }
 
-  /** The same at another rate. */
+  /** This window at another rate. */
   public Window at(long otherBitsPerSecond) {
     return new Window(
         from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs, maxBytesPerDay);

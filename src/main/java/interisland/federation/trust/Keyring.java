@@ -53,7 +53,7 @@ public final class Keyring {
   }
 
   /**
-   * As above. A party that has switched speaks with its newest key, which all have confirmed.
+   * A party that has switched speaks with its newest key, which all have confirmed.
    *
    * @param retired for each party, the ids of keys that it once listed
    */

@@ -22,7 +22,7 @@ public final class PublicPartyKey {
     return new PublicPartyKey(KeyText.parse(PREFIX, 2 * Curves.KEY_BYTES, text));
   }
 
-  /** Its 16-bit name on the wire. It is only a hint: keys that share one are each tried. */
+  /** The key's 16-bit name on the wire. It is only a hint: keys that share one are each tried. */
   public int id() {
     return id;
   }

@@ -28,7 +28,7 @@ record Orders(StateContext replica, Views views) {
     return shown(replica.propose(command), PATIENCE);
   }
 
-  /** The same with one command for each part. Returns how many there were. */
+  /** Gives one command for each part. Returns how many there were. */
   int give(Iterator<byte[]> parts, CommandSeries.PartCommand command) {
     return shown(CommandSeries.propose(replica, parts, command), PATIENCE);
   }

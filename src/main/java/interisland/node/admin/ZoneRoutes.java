@@ -403,7 +403,7 @@ public final class ZoneRoutes implements RouteGroup {
     call.json(200, Map.of("zones", zones));
   }
 
-  /** It ends at a fenced view, so that it shows no serial sooner than a lookup could. */
+  /** The history ends at a fenced view, so that it shows no serial sooner than a lookup could. */
   private void history(Call call) throws IOException {
     Name apex = Orders.zone(call);
     long limit = call.parameter("limit").isPresent() ? call.count("limit") : DEFAULT_HISTORY;

@@ -36,7 +36,7 @@ public final class FederationFile {
     return read(file, new ArrayList<>());
   }
 
-  /** As above, and says what the plans that it names hold that is left out. */
+  /** Reads the file, and says what the plans that it names hold that is left out. */
   public static Federation read(Path file, List<String> warnings) {
     return Section.read(file, top -> read(top, warnings)).federation();
   }

@@ -133,7 +133,7 @@ public record GatewayConfig(
     return new Tls(section.key("certificate").path(), section.key("key").path());
   }
 
-  /** One for each processor; four at most. */
+  /** One worker for each processor; four at most. */
   private static int defaultWorkers() {
     return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
   }

@@ -56,7 +56,8 @@ public record NodeConfig(
   }
 
   /**
-   * As above, for a caller that reads many nodes' files and keeps the federation that they share.
+   * Reads a node's file, for a caller that reads many nodes' files and keeps the federation that
+   * they share.
    */
   public static NodeConfig read(Path file, Function<Path, FederationFile.Contents> federations) {
     return Section.read(file, top -> read(top, federations));

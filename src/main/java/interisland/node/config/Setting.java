@@ -38,7 +38,7 @@ public record Setting(String key, String subject, String digest) {
   /** The keys whose lines are rightly left as they are when orders change the island. */
   private static final Set<String> MAY_LAG = Set.of(ZONES, "members", FEDERATION, "party_keys");
 
-  /** One that is read from a damaged file may lack a field. */
+  /** A setting that is read from a damaged file may lack a field. */
   public Setting {
     Objects.requireNonNull(key);
     Objects.requireNonNull(subject);

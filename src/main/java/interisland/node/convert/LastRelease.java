@@ -27,7 +27,9 @@ public final class LastRelease {
         && STATE.stream().anyMatch(part -> !Folders.list(data.resolve(part)).isEmpty());
   }
 
-  /** Has it run a command line in this process's place. It returns only by throwing. */
+  /**
+   * Has the last release run a command line in this process's place. It returns only by throwing.
+   */
   public static void handOver(String... arguments) throws IOException {
     Exec.replaceWith(command(arguments));
   }

@@ -131,7 +131,7 @@ public final class ProgramQuestion implements PeerNetwork {
         asked.add(Members.read(in));
       }
     } catch (MalformedException _) {
-      // It settles nothing, as a lost message would not.
+      // A malformed message settles nothing, as a lost one would not.
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.List;
 final class RequestsStep implements Step {
   private static final int ORIGINS = 0;
 
-  /** It had a row for each origin and outstanding name. */
+  /** Format 4's table that had a row for each origin and outstanding name. */
   static final int OUTSTANDING = 1;
 
   /** The tables of an origin: its askers, their subscriptions, and their queued requests. */

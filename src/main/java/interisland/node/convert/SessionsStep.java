@@ -73,7 +73,7 @@ final class SessionsStep implements Step {
     }
   }
 
-  /** It reads the rows as other steps have left them. */
+  /** Edits each row of a table, as other steps have left it. */
   static void edit(Store store, int table, Consumer<ObjectNode> change) {
     Page.walk(
         store,

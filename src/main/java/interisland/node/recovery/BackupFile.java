@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 public final class BackupFile {
   static final int FORMAT = 2;
 
-  /** The same archive, around a checkpoint of version 0.4 or earlier. */
+  /** The format of an archive around a checkpoint of version 0.4 or earlier. */
   private static final int OLD_FORMAT = 1;
 
   private static final String LABEL = "backup.json";
@@ -45,7 +45,7 @@ public final class BackupFile {
    */
   public record Label(
       int format, String island, long epoch, long position, long takenAt, Map<String, Long> files) {
-    /** Whether its checkpoint must be converted. */
+    /** Whether the backup's checkpoint must be converted. */
     public boolean isFromBeforeSwitch() {
       return format == OLD_FORMAT;
     }

@@ -82,7 +82,7 @@ public final class RelayProcess {
     tcp.use(config.tcp().neighbours());
     RelayReport report = new RelayReport(config.party().name(), relay, directory, node);
     if (config.http().isPresent()) {
-      // It serves until the process ends.
+      // The server serves until the process ends.
       var _ =
           new ApiServer(
               config.http().get(),

@@ -32,6 +32,6 @@ public sealed interface CeilingCommand extends Command<Long> {
   /** If the island has no backup: gives every apex a new ceiling, once every member has it. */
   record Renew() implements CeilingCommand {}
 
-  /** The same for one zone, which is about to jump to this serial. */
+  /** Like {@link Renew}, but for one zone, which is about to jump to this serial. */
   record Raise(Name apex, int serial) implements CeilingCommand {}
 }

@@ -159,14 +159,17 @@ public final class OwnSerials {
     begin(copy, info, () -> {});
   }
 
-  /** The same, with a step that clears its place once the zone can no longer be refused. */
+  /**
+   * Begins a zone that the island numbers, with a step that clears its place once the zone can no
+   * longer be refused.
+   */
   public void begin(Ledger.Copy copy, ZoneInfo info, Runnable clearPlace) {
     long sequence = begin(copy.built().apex(), serialOf(copy.built()));
     clearPlace.run();
     install(copy, info, sequence);
   }
 
-  /** The same for a zone that the caller installs. Gives its first sequence. */
+  /** Begins the serials of a zone that the caller installs. Gives its first sequence. */
   public long begin(Name apex, int serial) {
     IslandSerials island = IslandSerials.read(state);
     long now = island.now(state);

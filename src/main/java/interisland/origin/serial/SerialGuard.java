@@ -86,7 +86,9 @@ public final class SerialGuard implements StateModule<Rewind> {
         && zone.info().confirmedAt() == ZoneInfo.WITH_ORIGIN;
   }
 
-  /** Whether it is an own zone that is withheld because the island has forgotten its serial. */
+  /**
+   * Whether the zone is an own one that is withheld because the island has forgotten its serial.
+   */
   public static boolean isHeldBack(String island, Zone zone) {
     return zone.info().behind() && isNumberedBy(island, zone);
   }

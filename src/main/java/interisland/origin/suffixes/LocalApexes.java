@@ -22,7 +22,7 @@ public final class LocalApexes {
   enum Standing {
     PRESENT,
     REMOVED,
-    /** It was removed, and the operator has since let the resolver tell its names. */
+    /** The zone was removed, and the operator has since let the resolver tell its names. */
     PUBLISHED
   }
 
@@ -39,7 +39,7 @@ public final class LocalApexes {
     return apexes.get(apex) == Standing.PRESENT;
   }
 
-  /** The same, read from the store. */
+  /** Whether the apex has a local zone, read from the store. */
   public static boolean has(Store store, Name apex) {
     return Arrays.equals(store.get(key(apex)), Cbor.encode(Standing.PRESENT));
   }
@@ -52,7 +52,10 @@ public final class LocalApexes {
     return apexes.containsKey(apex);
   }
 
-  /** Whether its local zone has been removed, and a resolver may still know that zone's names. */
+  /**
+   * Whether the apex's local zone has been removed, and a resolver may still know that zone's
+   * names.
+   */
   public boolean awaitsPublish(Name apex) {
     return apexes.get(apex) == Standing.REMOVED;
   }

@@ -47,7 +47,7 @@ record KeyedRequest(
     return Name.of(message.getQuestion().getName());
   }
 
-  /** Whether it is a transfer without TSIG, to an address that needs none for its zone. */
+  /** Whether the request is a transfer without TSIG, to an address that needs none for its zone. */
   boolean isOpenTransfer() {
     return signer == null
         && message.getHeader().getOpcode() == Opcode.QUERY

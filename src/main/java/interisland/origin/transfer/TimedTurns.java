@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
  * Gives requests their turns on a loop, and knows how long they wait for them. Any thread may call.
  */
 final class TimedTurns implements Executor {
-  /** So few are soon worked off, however long a stall has kept them. */
+  /** So few requests are soon worked off, however long a stall has kept them. */
   private static final int FEW = 64;
 
   private final Loop loop;

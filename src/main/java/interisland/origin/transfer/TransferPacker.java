@@ -63,7 +63,7 @@ final class TransferPacker {
     return add(owner, 0, owner.length - apexBytes, Records.pack(List.of(record)), 0);
   }
 
-  /** The same for a batch's present record. */
+  /** Adds a batch's present record, as {@link #add(Rr)} does. */
   boolean add(RecordBatch batch) {
     return add(batch.bytes(), batch.labelsFrom(), batch.labelsTo(), batch.bytes(), batch.record());
   }

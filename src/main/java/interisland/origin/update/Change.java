@@ -144,7 +144,7 @@ final class Change {
     apply(Signatures.Earlier.NOTHING);
   }
 
-  /** The same for the last step of a large transaction. */
+  /** Adds the last step of a large transaction to the draft. */
   void apply(Signatures.Earlier earlier) {
     Delta delta = exact(this::judgeDname);
     if (!delta.deletes().isEmpty()

@@ -78,7 +78,8 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   /**
-   * Its {@link Weigher weight}, less its own size. Each test, or deletion of a set, is a search.
+   * The update's {@link Weigher weight}, less its own size. Each test, or deletion of a set, is a
+   * search.
    */
   long weight(@Nullable Zone recent) {
     List<Rr> records = updates.stream().map(Item::record).toList();

@@ -22,7 +22,7 @@ import org.xbill.DNS.Type;
 final class LargeUpload {
   private static final long POLL_MS = 50;
 
-  /** How often it begins again after the island has taken its node for dead. */
+  /** How often an upload begins again after the island has taken its node for dead. */
   private static final int MAX_RETRIES = 3;
 
   private final StateContext replica;

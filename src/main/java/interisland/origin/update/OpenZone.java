@@ -38,7 +38,7 @@ final class OpenZone {
     apply.run();
   }
 
-  /** The same for a transaction, which may be a load. */
+  /** Admits and applies a transaction, which may be a load. */
   void take(Transaction transaction, Change change, Runnable apply) {
     if (!transaction.isLoad()) {
       update(change, apply);

@@ -31,7 +31,7 @@ final class Signatures {
   record Earlier(@Nullable SetName broken, boolean soaRenewed) {
     static final Earlier NOTHING = new Earlier(null, false);
 
-    /** The same after one more piece. No other piece has any of its names. */
+    /** What is known after one more piece. No other piece has any of its names. */
     Earlier and(Name apex, Delta edits, Function<Name, List<Rr>> after) {
       Set<Rr> differing = differing(edits);
       Map<Name, Set<Integer>> changed = changed(differing);

@@ -37,7 +37,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
     return base.length > 0;
   }
 
-  /** Its size, as {@link Pieces#bytes} counts. */
+  /** The transaction's size, as {@link Pieces#bytes} counts. */
   long bytes() {
     return Pieces.bytes(deletes, adds);
   }
@@ -48,7 +48,7 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
     return this;
   }
 
-  /** Gathers its edits, which are yet to be applied. */
+  /** Gathers the transaction's edits, which are yet to be applied. */
   Change over(Draft draft) {
     PackedPart.requireBase(base, draft);
     Change change = new Change(draft);
@@ -63,7 +63,10 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
     return change;
   }
 
-  /** Its form as one part of a large transaction. {@code recent} is some version of its zone. */
+  /**
+   * The transaction's form as one part of a large transaction. {@code recent} is some version of
+   * its zone.
+   */
   byte[] toPart(@Nullable Zone recent) {
     boolean isBase = recent != null && isLoad() && Arrays.equals(base, recent.head().chain());
     ByteWriter out = new ByteWriter().sized(base);

@@ -165,7 +165,7 @@ public final class Updater {
       return CompletableFuture.completedFuture(rcode);
     }
     if (connection == NO_CONNECTION && queue.isLate()) {
-      // It may be the repeat of an update that was applied, so its outcome is left open.
+      // The request may be the repeat of an update that was applied, so its outcome is left open.
       return CompletableFuture.failedFuture(
           new Refusal(Refusal.Reason.UNAVAILABLE, "too many updates are waiting; send it again"));
     }

@@ -35,7 +35,7 @@ public final class LastUpdates {
     return of(requireNonNull(zone.soa()), zone.head());
   }
 
-  /** The same for the version of a zone that has this SOA and head. */
+  /** The last update of the version of a zone that has this SOA and head. */
   public Optional<Base> of(Rr soa, Head head) {
     if (refusesUpdates(soa.owner())) {
       return Optional.empty();

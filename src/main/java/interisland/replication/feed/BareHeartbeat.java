@@ -25,7 +25,7 @@ final class BareHeartbeat {
         && isBare(FeedMessage.decode(send.message()));
   }
 
-  /** Returns false, and sends nothing, if it would be the session's first message. */
+  /** Returns false, and sends nothing, if the heartbeat would be the session's first message. */
   static boolean send(
       Context context,
       Feed feed,

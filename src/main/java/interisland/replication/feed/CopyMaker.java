@@ -100,7 +100,7 @@ final class CopyMaker {
     }
   }
 
-  /** Whether it is making a copy of the zone at this sequence or a later one. */
+  /** Whether a copy of the zone is being made, at this sequence or a later one. */
   boolean isMaking(long id, long leastSequence) {
     Long sequence = underWay.get(id);
     return sequence != null && sequence >= leastSequence;

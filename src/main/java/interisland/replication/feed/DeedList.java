@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeedList {
   /**
-   * All that is stored.
+   * The stored form of the list.
    *
    * @param version of the zone list, when the deeds last changed
    * @param changes the version at which each suffix's entry changed, while a subscriber may lack it

@@ -64,7 +64,7 @@ record Doubts(Context context, Registry registry, Replicas replicas) {
         release(feed, gone);
       }
     }
-    // The rest have been asked about, in other messages.
+    // The zones that are still doubted have been asked about, in other messages.
     feed.inquiries.narrowDoubtsTo(feed.forks.doubted());
   }
 
@@ -85,7 +85,7 @@ record Doubts(Context context, Registry registry, Replicas replicas) {
       new Remnants(context, replicas).leave(feed, gone, false);
     } else {
       replicas.place(feed, successor);
-      feed.endSession(); // its opening declined the successor
+      feed.endSession(); // the session's opening declined the successor
     }
   }
 

@@ -169,7 +169,10 @@ final class Feed {
     return epoch() != SignedHeartbeat.NO_EPOCH;
   }
 
-  /** That of the last version which this island made or showed at the apex, in the list's epoch. */
+  /**
+   * The lineage of the last version which this island made or showed at the apex, in the list's
+   * epoch.
+   */
   Lineage lineage(Name apex) {
     return lineages.get(origin, apex, epoch());
   }

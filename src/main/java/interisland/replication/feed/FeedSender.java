@@ -111,7 +111,10 @@ final class FeedSender {
   private final Turnstile turnstile = new Turnstile();
   private final Supplier<Registry> registry;
 
-  /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
+  /**
+   * The subscribers of our own feed that wait {@link #REST_MS} for more. A forwarder passes on what
+   * comes, at the origin's pace.
+   */
   private final Set<Pipeline> resting = new HashSet<>();
 
   FeedSender(
@@ -161,8 +164,8 @@ final class FeedSender {
             isPassedOver(subscriber)
                 || !lacksAny(feed, subscriber)
                 || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
-    // The others wait for a message or an order, which wakes the feed. Our own is visited in every
-    // turn.
+    // The other subscribers wait for a message or an order, which wakes the feed. Our own feed is
+    // visited in every turn.
     waiting.stream()
         .filter(subscriber -> !feed.own && feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
@@ -174,7 +177,7 @@ final class FeedSender {
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
       waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
-      // Those that need the zone list first would otherwise stay a message behind the rest.
+      // Subscribers that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =
           waiting.stream().filter(each -> lacksList(feed, each)).toList();
       read.clear();
@@ -322,7 +325,7 @@ final class FeedSender {
         continue;
       }
       Cursor.Spot spot = planned.getOrDefault(id, cursor.spot());
-      // Its receiver could not know that a copy is of our side of a fork.
+      // The subscriber could not know that a copy is of our side of a fork.
       boolean copyReady =
           spot.owesCopy()
               && !feed.forks.hasNumber(id)
@@ -381,7 +384,7 @@ final class FeedSender {
     return write(feed, stretches, !toHeads || left > 0, false);
   }
 
-  /** All rests end together, so that those who are current go on sharing their messages. */
+  /** All rests end together, so that subscribers that are current go on sharing their messages. */
   private void rest(Pipeline pipeline) {
     if (resting.isEmpty()) {
       Loop loop = context.replica().loop();

@@ -30,13 +30,13 @@ final class FeedSubscriber {
 
     List<ZonePattern> patterns = List.of();
 
-    /** The epoch and heartbeat that it had at the opening. We send nothing older. */
+    /** The epoch and heartbeat that the subscriber had at the opening. We send nothing older. */
     long epoch = SignedHeartbeat.NO_EPOCH;
 
-    /** {@link Cursor#NONE} if it had no list. */
+    /** {@link Cursor#NONE} if the subscriber had no list. */
     long beat;
 
-    /** The version of our zone list that it has been sent, or NONE. */
+    /** The version of our zone list that the subscriber has been sent, or NONE. */
     long listSent = Cursor.NONE;
 
     @JsonProperty("lettersSent")
@@ -44,21 +44,24 @@ final class FeedSubscriber {
 
     long heardAt;
 
-    /** When it first lacked a change after its last acknowledgement, or 0. It is only shown. */
+    /**
+     * When the subscriber first lacked a change after its last acknowledgement, or 0. Only the
+     * status uses this.
+     */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long behindSince;
 
-    /** Whether more of its positions are on their way. */
+    /** Whether more of the subscriber's positions are on their way. */
     boolean opening;
 
-    /** Whether it has left this session, which only keeps its history now. */
+    /** Whether the subscriber has left this session, which only keeps its history now. */
     boolean suspended;
 
-    /** Whether it waits to hear that the origin keeps its history. */
+    /** Whether the subscriber waits to hear that the origin keeps its history. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean asks;
 
-    /** The number of the {@link StandIns notice} that it has yet to answer, or 0. */
+    /** The number of the {@link StandIns notice} that the subscriber has yet to answer, or 0. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long notice;
 
@@ -66,11 +69,11 @@ final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int trail;
 
-    /** The {@link FeedCommand.Marks mark} of the series that its next transactions may go on. */
+    /** The {@link FeedCommand.Marks mark} of the series that the next transactions may go on. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int series;
 
-    /** The islands that an earlier plan put behind it during this session. */
+    /** The islands that an earlier plan put behind the subscriber during this session. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<String> formerlyBehind = new TreeSet<>();
 
@@ -86,7 +89,7 @@ final class FeedSubscriber {
   /** Zones that may have something to send. It is a hint for the leader, and not replicated. */
   final NavigableSet<Long> due = new TreeSet<>();
 
-  /** What the leader has planned for it and not yet committed. */
+  /** What the leader has planned for the subscriber and not yet committed. */
   final Pipeline pipeline = new Pipeline();
 
   private Choice choice;
@@ -102,7 +105,9 @@ final class FeedSubscriber {
     due.addAll(cursors.keys());
   }
 
-  /** Whether it has no session here, and only keeps the history that its hub has lost. */
+  /**
+   * Whether the subscriber has no session here, and only keeps the history that its hub has lost.
+   */
   boolean isStandIn() {
     return state.session == 0 && state.suspended;
   }

@@ -575,7 +575,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     registry().reconcile(replicas);
     registry().watchSites();
     hiding.followSuffixes();
-    // Those steps may replace zones too, and no checkpoint would hold that the list is behind.
+    // The steps above may replace zones too, and no checkpoint would hold that the list is behind.
     publisher.finishEntry(registry().own());
     for (Feed feed : registry().takeChanged()) {
 

@@ -89,7 +89,7 @@ final class Handover {
     send(feed, subscriber.island, subscriber.state.session, new Control.Kept());
   }
 
-  /** Whether it has asked, and our reports name it in every listed zone that it has. */
+  /** Whether the subscriber has asked, and our reports name it in every listed zone that it has. */
   private static boolean isReady(Feed feed, FeedSubscriber subscriber) {
     return subscriber.state.asks
         && !subscriber.state.suspended

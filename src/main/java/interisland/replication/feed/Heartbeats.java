@@ -112,7 +112,8 @@ final class Heartbeats {
     feed.catalog.apply(new Catalog.Change(sorted.moved, gone), feed.heartbeat.nextVersion());
     for (Listing old : sorted.gone) {
       Listing successor = successors.apply(old.apex());
-      // Its names would otherwise be answered from the zone above until the successor is entered.
+      // The zone's names would otherwise be answered from the zone above until the successor is
+      // entered.
       if (remove(feed, sorted, old, successor, epoch != feed.epoch())
           && successor != null
           && replicas.isEntitled(feed, old.apex())) {
@@ -155,7 +156,9 @@ final class Heartbeats {
     feed.heartbeat.compareClocks(beat.time(), time);
   }
 
-  /** One that has no list, and was sent none, takes its first without an operator's order. */
+  /**
+   * A subscriber that has no list, and was sent none, takes its first without an operator's order.
+   */
   private static boolean takesAnyEpoch(FeedSubscriber subscriber) {
     return subscriber.state.beat == Cursor.NONE && subscriber.state.listSent == Cursor.NONE;
   }
@@ -191,7 +194,7 @@ final class Heartbeats {
         sorted.forgotten.add(old);
       }
       if (keepsForks && isOnlyCopy(feed, old, sorted.forgotten.contains(old))) {
-        // It may be the only copy of its changes, so it is set aside.
+        // The replica may be the only copy of its changes, so it is set aside.
         feed.forks.addApex(old.apex());
         if (!sorted.forgotten.contains(old) && Branches.onlyLacksStamp(feed, old)) {
           feed.forks.doubt(old);

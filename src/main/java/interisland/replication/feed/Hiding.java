@@ -158,7 +158,7 @@ final class Hiding {
     return closed;
   }
 
-  /** Whether it names a local zone that was removed, and is no hidden pattern. */
+  /** Whether the pattern names a local zone that was removed, and is no hidden pattern. */
   boolean isOnlyRemovedLocal(ZonePattern pattern) {
     return context.suffixes().local().awaitsPublish(pattern.name())
         && !registry.get().settings.hidden.contains(pattern);

@@ -19,7 +19,7 @@ final class HubGaps {
 
   private static final int HOURS_AHEAD = 48;
 
-  /** One that is this late is left in any case. */
+  /** A hub that is this late is left in any case. */
   private static final long FAR_TOO_LATE_MS = 24 * HOUR_MS;
 
   private record Question(Routes routes, String origin, String hub, boolean left) {}

@@ -284,7 +284,7 @@ final class Inspector {
     return false;
   }
 
-  /** It stays until the restore that it asks for. */
+  /** Raises the alarm that this island has gone back in time. Only a restore clears it. */
   static void raiseRolledBack(Context context, String island) {
     context
         .replica()

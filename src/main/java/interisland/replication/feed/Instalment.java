@@ -16,7 +16,7 @@ final class Instalment {
   /** A series is encoded for its own subscribers, while all can share a message that is in none. */
   private static final int MAX_OTHERS_BEHIND = 2;
 
-  /** Of one feed. Each keeps some megabytes of models. */
+  /** The most series that one feed has open. Each keeps some megabytes of models. */
   static final int MAX_OPEN_SERIES = 4;
 
   /** The instalment that a subscriber's next one may follow, while its generation stays this. */
@@ -51,7 +51,10 @@ final class Instalment {
     this.apart = apart;
   }
 
-  /** Gives it its place, once its subscribers are known. The state loop calls. */
+  /**
+   * Puts this instalment in a series or leaves it alone, once its subscribers are known. The state
+   * loop calls.
+   */
   void join(Feed feed, List<FeedSubscriber> subscribers, FeedCommand.Move move) {
     Instalment last = lastOf(subscribers.getFirst());
     if (!apart
@@ -72,7 +75,7 @@ final class Instalment {
         each -> each.pipeline.last = more ? new Last(this, each.state.generation) : null);
   }
 
-  /** Whether it could go to any subscriber. */
+  /** Whether this instalment is in no series, and so could go to any subscriber. */
   boolean standsAlone() {
     return alone;
   }
@@ -99,7 +102,7 @@ final class Instalment {
     }
   }
 
-  /** Known once it is encoded. */
+  /** The marks of this instalment's series, which are known once it is encoded. */
   FeedCommand.Marks marks() {
     return marks;
   }

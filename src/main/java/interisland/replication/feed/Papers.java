@@ -70,7 +70,7 @@ record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
     return Arrays.copyOf(digest, Math.min(digest.length, DIGEST_BYTES));
   }
 
-  /** Null if they are too long for a deed. */
+  /** The padded bytes, or null if the papers are too long for a deed. */
   byte @Nullable [] toBytes() {
     byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
     return plain.length > Directory.MAX_PAPERS_BYTES

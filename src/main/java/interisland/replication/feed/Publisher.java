@@ -29,7 +29,10 @@ final class Publisher {
   /** Zones that were added, replaced or removed in this log entry. */
   private final SortedSet<Name> replaced = new TreeSet<>();
 
-  /** Hidden and closed zones that changed in it. No subscriber will ever release their history. */
+  /**
+   * Hidden and closed zones that changed in this log entry. No subscriber will ever release their
+   * history.
+   */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   private final Predicate<Name> hidden;

@@ -285,7 +285,7 @@ final class Registry {
       feed.touched.addAll(feed.copies.dropAllKept());
     }
     if (!feed.own && feed.keys.areAllRetired(keys)) {
-      feed.endSession(); // it was rebuilt or restored, and may not know that we follow it
+      feed.endSession(); // the origin was rebuilt or restored, and may not know of us
     }
     feed.keys.see(keys);
   }

@@ -48,7 +48,7 @@ final class Replicas {
     if (feed.recovery.isUnconfirmed()) {
       context.editor().setConfirmedAt(feed.origin, stale);
     } else {
-      held = List.of(); // those that have caught up stay fresh
+      held = List.of(); // zones that have caught up stay fresh
     }
     feed.recovery.giveUp();
     for (Listing listing : held) {

@@ -203,7 +203,7 @@ final class Sessions implements Transport.Reader {
       if (island.equals(feed.origin)) {
         feed.inquiries.resetForgotten();
       }
-      // Its place and history stay until it subscribes again, which replaces this session.
+      // The subscriber's place and history stay until its next session replaces this one.
       FeedSubscriber subscriber = feed.subscribers.get(island);
       if (subscriber != null) {
         subscriber.state.suspended = true;
@@ -228,7 +228,7 @@ final class Sessions implements Transport.Reader {
       }
       for (FeedSubscriber subscriber : feed.subscribers.values()) {
         subscriber.state.suspended = true;
-        // Its close may be among the lost messages. If so, it answers this notice with another.
+        // The subscriber's close may be among the lost messages. This notice draws another.
         serving.standIns.announce(feed, subscriber);
       }
       registry.get().changed(feed.origin);

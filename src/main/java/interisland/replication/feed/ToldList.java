@@ -52,7 +52,7 @@ final class ToldList {
     return byApex.get(apex);
   }
 
-  /** Whether it has a zone at the apex, and not just a mark. */
+  /** Whether the list has a zone at the apex, and not just a mark. */
   boolean hasZone(Name apex) {
     Listing listing = byApex.get(apex);
     return listing != null && !listing.hasMoved();
@@ -81,7 +81,7 @@ final class ToldList {
     return listings;
   }
 
-  /** What it changes of the feed's list, from one zone number up to another. */
+  /** What the bulletin changes of the feed's list, from one zone number up to another. */
   Catalog.Change change(Feed feed, long from, long to) {
     boolean sameEpoch = bulletin.beat().epoch() == feed.epoch();
     Stream<Long> leaving =

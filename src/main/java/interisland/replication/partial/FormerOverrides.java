@@ -52,7 +52,10 @@ public final class FormerOverrides {
     return until(replica.store(), key(record)) >= replica.clock().elapsed();
   }
 
-  /** The same for any of a name's overrides, and so for their denials of other types. */
+  /**
+   * Whether a resolver's cache may have any of a name's former overrides, and so their denials of
+   * other types.
+   */
   public static boolean includes(StateContext replica, Name name) {
     return until(replica.store(), key(name)) >= replica.clock().elapsed();
   }

@@ -259,7 +259,7 @@ public final class Partials implements StateModule<PartialCommand> {
     return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
   }
 
-  /** The same without the records. */
+  /** Like {@link #lookUp}, but without the records. */
   public Answer outline(Name name, int type) {
     return outlines.of(replica.zones().snapshot(), name, type, replica.time());
   }

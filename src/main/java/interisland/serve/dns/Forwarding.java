@@ -62,7 +62,8 @@ final class Forwarding {
   }
 
   /**
-   * The same for a datagram. The replies of one turn leave together, and each gives back a permit.
+   * Wraps a query that came as a datagram. The replies of one turn leave together, and each gives
+   * back a permit.
    */
   PassedQuery wrap(byte[] message, ReturnAddress from, UdpSocket outlet, Semaphore permits) {
     return wrap(

@@ -318,7 +318,7 @@ final class TcpConnection implements SignedRequests.Replies {
     return ourTurn ? 0 : now - progressAt;
   }
 
-  /** Closes it because of a limit. */
+  /** Closes the connection because of a limit. */
   void drop() {
     listener.counters().add(Counters.Event.TCP_DROPPED, channel.isOpen() ? 1 : 0);
     close();

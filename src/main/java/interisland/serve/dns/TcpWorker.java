@@ -174,7 +174,7 @@ final class TcpWorker implements AutoCloseable {
     return reply.thenCompose(connection::send);
   }
 
-  /** Its connections must have been closed. */
+  /** The worker's connections must have been closed. */
   @Override
   public void close() {
     stopped = true;

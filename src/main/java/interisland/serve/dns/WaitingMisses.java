@@ -18,7 +18,7 @@ final class WaitingMisses {
   /** This many may always wait, since a quiet stretch says nothing of how quickly a burst goes. */
   static final int BURST = 2048;
 
-  /** It bounds the memory. */
+  /** The most misses that ever wait, which bounds the memory. */
   private static final int MOST = 16_384;
 
   // A lookup worker takes no lock that the ticket loop holds, or all its lookups could wait for it.

@@ -202,7 +202,7 @@ public final class Call implements AutoCloseable {
     return read(type, MAX_JSON_BYTES);
   }
 
-  /** The same, with another limit in bytes. */
+  /** The body as one JSON value, with another limit in bytes. */
   public <T> T read(Class<T> type, int limit) throws IOException {
     return body.read(type, limit);
   }
@@ -212,7 +212,7 @@ public final class Call implements AutoCloseable {
     return await(future, PATIENCE);
   }
 
-  /** The same for a future that gives up by itself. A timer would cost a thread's wake-up. */
+  /** Waits for a future that gives up by itself. A timer would cost a thread's wake-up. */
   static <T> T awaitUntimed(CompletableFuture<T> future) {
     return await(future, Duration.ZERO);
   }

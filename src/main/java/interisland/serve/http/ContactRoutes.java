@@ -96,7 +96,7 @@ public final class ContactRoutes implements RouteGroup {
         .toList();
   }
 
-  /** Those on the routes, and then the rest of our own. */
+  /** The links on the routes, and then the rest of our own. */
   private List<Ends> links(List<Route> routes) {
     String self = replica.island();
     Stream<Ends> onRoutes =

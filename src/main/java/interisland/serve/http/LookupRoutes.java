@@ -146,7 +146,7 @@ public final class LookupRoutes implements RouteGroup {
     body.put("epoch", collected.epoch());
     long bytes = 0;
     TicketReader.Slip held = null;
-    // It goes on past a held entry, so that all the names which the page lacks are asked for.
+    // The loop goes on past a held entry, so that all the names which the page lacks are asked for.
     for (TicketReader.Slip slip : collected.slips()) {
       ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
       Expectation missing = describe(call, answer, slip, collected.zones());

@@ -55,7 +55,7 @@ final class RequestBody {
 
       @Override
       public void close() {
-        // The rest is read after the reply.
+        // The rest of the body is read after the reply.
       }
     };
   }

@@ -81,7 +81,7 @@ final class PartyCommands {
       return rows;
     }
 
-    /** Its suffixes, with a note on each that is not both in its entry and held by it. */
+    /** The party's suffixes, with a note on each that is not both in its entry and held by it. */
     private static String suffixes(JsonNode party) {
       List<String> entered = party.path("suffixes").valueStream().map(JsonNode::asString).toList();
       List<String> held = party.path("holds").valueStream().map(JsonNode::asString).toList();

@@ -67,7 +67,7 @@ final class PreloadCommand extends Order {
         : tally.path("pending").isEmpty() ? 0 : Main.PENDING;
   }
 
-  /** Returns those that are still pending. */
+  /** Returns the names that are still pending. */
   private List<String> ask(List<String> names, List<String> refused) throws IOException {
     List<String> pending = new ArrayList<>();
     for (int from = 0; from < names.size(); from += OutsideRoutes.MAX_PRELOAD_NAMES) {

@@ -19,7 +19,7 @@ final class RehearsalNodes implements AutoCloseable {
   private final Process process;
   private final PrintWriter configs;
 
-  /** Starts it with this command line, which lacks only the main class. */
+  /** Starts the process with this command line, which lacks only the main class. */
   RehearsalNodes(List<String> java) throws IOException {
     List<String> command = new ArrayList<>(java);
     command.add(RehearsalNodes.class.getName());

@@ -106,7 +106,10 @@ public final class ApiClient {
     return trusting(certificates, false);
   }
 
-  /** As above, and takes a server that shows the first of them, whatever name it is reached by. */
+  /**
+   * Trusts only these PEM certificates, and takes a server that shows the first of them, whatever
+   * name it is reached by.
+   */
   public ApiClient pinning(String certificates) {
     return trusting(certificates, true);
   }
@@ -238,7 +241,7 @@ public final class ApiClient {
     return beginDownload(path, patience).getInputStream();
   }
 
-  /** The same, for a caller that reads the reply's headers too. */
+  /** Begins a download, for a caller that reads the reply's headers too. */
   public URLConnection beginDownload(String path, Duration patience) throws IOException {
     return first(
         healthyFirst(),

@@ -88,7 +88,7 @@ final class EmulatedLink implements AutoCloseable {
     }
   }
 
-  /** Whether it runs between these two, either way. */
+  /** Whether the link runs between these two, either way. */
   boolean joins(String one, String other) {
     return List.of(config.from(), config.to()).equals(List.of(one, other))
         || List.of(config.from(), config.to()).equals(List.of(other, one));

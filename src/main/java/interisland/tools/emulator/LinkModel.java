@@ -34,9 +34,9 @@ public final class LinkModel {
     CARRIED,
     /** No contact was open for the whole of its transmission. */
     NO_CONTACT,
-    /** It exceeded the contact's rate. */
+    /** The datagram exceeded the contact's rate. */
     OVERFLOW,
-    /** It met an outage that the plan does not show. */
+    /** The datagram met an outage that the plan does not show. */
     OUTAGE,
     LOST
   }

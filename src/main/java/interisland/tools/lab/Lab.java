@@ -151,7 +151,10 @@ public final class Lab {
     skipTo(seconds, Instant.now());
   }
 
-  /** As above, as of a wall time that has come, so that several hosts can make the same skip. */
+  /**
+   * Skips the lab's clock as of a wall time that has come, so that several hosts can make the same
+   * skip.
+   */
   public void skipTo(double seconds, Instant wall) throws IOException, InterruptedException {
     LabClock clock = clock();
     clock.skipTo(clock.startMs() + Math.round(seconds * 1000), wall);

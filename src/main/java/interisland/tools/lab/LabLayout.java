@@ -90,7 +90,7 @@ final class LabLayout {
     return drafts.values().stream().map(Draft::spec).toList();
   }
 
-  /** They have no pids yet. */
+  /** The endpoints of the lab's processes, which have no pids yet. */
   Endpoints endpoints() {
     return new Endpoints(
         gateways,

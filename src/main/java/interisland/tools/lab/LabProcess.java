@@ -47,7 +47,7 @@ record LabProcess(Spec spec, Path folder) {
     return spec.command().equals(EMULATOR);
   }
 
-  /** Whether it belongs running, which a spare does only once it has been started. */
+  /** Whether the process should be running, which a spare should only once it has been started. */
   boolean isWanted() {
     return !spec.spare() || Files.exists(folder.resolve("pid"));
   }
@@ -60,7 +60,7 @@ record LabProcess(Spec spec, Path folder) {
     return folder.resolve(spec.command() + ".log");
   }
 
-  /** Starts it. Each program in the chain replaces the last, so the pid is the JVM's. */
+  /** Starts the process. Each program in the chain replaces the last, so the pid is the JVM's. */
   Process start(Path launcher) throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
     if (!spec.cpus().isEmpty()) {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 final class Share {
   private Share() {}
 
-  /** Writes their files in the lab's folder, in place of any stopped lab's. */
+  /** Writes the processes' files in the lab's folder, in place of any stopped lab's. */
   static void write(Lab lab, LabLayout layout, Predicate<String> isHere) throws IOException {
     List<LabProcess.Spec> specs =
         layout.processes().stream().filter(spec -> isHere.test(spec.name())).toList();
@@ -36,8 +36,8 @@ final class Share {
   }
 
   /**
-   * Founds their gateways. Seeded replicas need every other island's zones, and so one config of
-   * each.
+   * Founds this host's gateways. Seeded replicas need every other island's zones, and so one config
+   * of each.
    */
   static void found(Lab lab, LabLayout layout, Scenario scenario) throws IOException {
     Map<Path, FederationFile.Contents> federations = new ConcurrentHashMap<>();

@@ -22,7 +22,7 @@ public final class Spawner {
     this.way = way;
   }
 
-  /** Each is a process that outlives this one, run through {@code bin/interisland} at this path. */
+  /** Each child outlives this one, run through {@code bin/interisland} at this path. */
   public static Spawner detached(Path launcher) {
     return new Spawner(
         process -> {
@@ -31,7 +31,10 @@ public final class Spawner {
         });
   }
 
-  /** Each is left to a function, which takes its command line and gives its status in the end. */
+  /**
+   * Each process is left to a function, which takes its command line and gives its status in the
+   * end.
+   */
   public static Spawner through(Function<List<String>, CompletableFuture<Integer>> command) {
     return new Spawner(
         process -> {

@@ -30,7 +30,7 @@ final class BusyTags {
   /** The last so many on a shelf may be likelier, as a small zone's transactions come together. */
   private static final int RECENT = 8;
 
-  /** It is short, since the busy names climb from shelf to shelf. */
+  /** The memory is short, since the busy names climb from shelf to shelf. */
   private static final int MEMORY = 256;
 
   private final Frequencies shelfTable = new Frequencies(SHELVES, MEMORY);
@@ -83,7 +83,7 @@ final class BusyTags {
     return (int) (cards[at] >> TAG_SHIFT);
   }
 
-  /** What it was last put back with, or 0. */
+  /** The note that the tag was last put back with, or 0. */
   int note(int at) {
     return (int) cards[at] >>> NOTE_SHIFT;
   }

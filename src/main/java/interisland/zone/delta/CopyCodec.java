@@ -36,7 +36,7 @@ public final class CopyCodec {
    */
   private static final int SIGNATURE_BYTES = 200_000;
 
-  /** The same for a part that is packed quickly, and so less tightly. */
+  /** The size of a part that is packed quickly, and so less tightly. */
   private static final int QUICK_PART_BYTES = 400_000;
 
   private static final int QUICK_LEVEL = 1;

@@ -20,7 +20,9 @@ public record Edit(Name owner, List<Rr> before, List<Rr> deletes, List<Rr> adds)
     return sorted(edits, Edit::owner, edit -> !edit.before.isEmpty());
   }
 
-  /** The same order for anything that has an owner. One owner's items keep their order. */
+  /**
+   * Sorts anything that has an owner, in the order of edits. One owner's items keep their order.
+   */
   public static <T> List<T> sorted(
       Collection<T> items, Function<T, Name> owner, Predicate<T> existed) {
     record Hashed<T>(long hash, T item) {}

@@ -15,7 +15,7 @@ interface Model {
   /** Columns that share a model. */
   record Group(Set<Column> columns, Supplier<Model> blank) {}
 
-  /** Their order is part of the link format. */
+  /** The order of the groups is part of the link format. */
   List<Group> GROUPS =
       List.of(
           new Group(ShapeModel.COLUMNS, ShapeModel::new),
@@ -29,8 +29,8 @@ interface Model {
           bytes(Column.LENGTH, 1));
 
   /**
-   * Writes its columns, or reads into them. Throws {@link MalformedException} if they do not agree
-   * with each other, and is then of no more use.
+   * Writes the model's columns, or reads into them. Throws {@link MalformedException} if they do
+   * not agree with each other, and is then of no more use.
    */
   void code(RangeCoder coder, Function<Column, Field> columns);
 

@@ -147,7 +147,7 @@ public final class ScriptReader {
     }
   }
 
-  /** Reads them, and ends the edit, which had this many deletions. */
+  /** Reads an edit's additions, and ends the edit, which had this many deletions. */
   private void additions(Held held, int deletes, int count) {
     int edit = edits.count();
     edits.beginAdds(deletes, count);

@@ -17,7 +17,7 @@ public final class Series {
   /** Bounds what a receiver stores, and how many segments it reads again after a restart. */
   public static final int MAX_SEGMENTS = 32;
 
-  /** The same for the bytes that models read, which also bounds their memory. */
+  /** Bounds the bytes that models read, and so their memory. */
   private static final int MAX_MODELLED_BYTES = 4 << 20;
 
   /** Bounds the time that a model takes over one segment. */
@@ -44,7 +44,7 @@ public final class Series {
     return length;
   }
 
-  /** Whether it can take another segment. */
+  /** Whether the series can take another segment. */
   public boolean isOpen() {
     return open;
   }

@@ -44,7 +44,7 @@ public final class ZoneFiles {
     return read(file, origin, LOG::warn);
   }
 
-  /** As above, and tells the caller, not the log, what is left out. */
+  /** Reads a zone file, and tells the caller, not the log, what is left out. */
   public static Zone read(Path file, @Nullable Name origin, Consumer<String> warnings) {
     return readText(file, origin, warnings, ZoneBuilder::finish).zone();
   }
@@ -90,7 +90,7 @@ public final class ZoneFiles {
     return parse(text.getBytes(StandardCharsets.UTF_8), label);
   }
 
-  /** As above, with the same result as for a file of these bytes. */
+  /** Parses a zone's text, with the same result as for a file of these bytes. */
   public static Zone parse(byte[] text, String label) {
     return parseText(text, label).zone();
   }

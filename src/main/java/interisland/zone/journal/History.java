@@ -44,7 +44,7 @@ final class History {
   static final int BLOCKS = Keyspace.FILED;
   static final int PIECES = Keyspace.FILED + 1;
 
-  /** These only guide a sender, so it does no harm that an earlier version wrote none. */
+  /** Surcharges only guide a sender, so it does no harm that an earlier version wrote none. */
   static final int SURCHARGES = 4;
 
   private static final int RETENTION = 5;
@@ -75,7 +75,7 @@ final class History {
   private final Function<Name, Zone> zones;
   private final Retention retention;
 
-  /** Those that have been read, so that a commit reads nothing and writes one key. */
+  /** The zones' extents that have been read, so that a commit reads nothing and writes one key. */
   private final Map<Name, Extent> extents = new HashMap<>();
 
   /** The function gives the zone at the end of its history. */
@@ -347,7 +347,7 @@ final class History {
     return blocks.peek();
   }
 
-  /** Those after a sequence, until they pass this sum. */
+  /** The surcharges after a sequence, until they pass this sum. */
   private Map<Long, Long> surcharges(Name apex, long sequence, long sum) {
     Map<Long, Long> found = new HashMap<>();
     long[] room = {sum};

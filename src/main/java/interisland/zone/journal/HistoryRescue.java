@@ -28,7 +28,7 @@ public final class HistoryRescue {
    * @throws DamagedException if anything else cannot be read
    */
   public static List<Name> copy(Store damaged, Zones zones, Store fresh) {
-    // That leaves out Retention's count, which is made again when it is missing.
+    // These two ranges leave out Retention's count, which is made again when it is missing.
     Page.copy(damaged, new byte[0], Keyspace.LEDGER.key(History.HEADERS).toBytes(), fresh);
     Page.copy(damaged, new byte[] {(byte) (Keyspace.LEDGER.code() + 1)}, new byte[] {-1}, fresh);
     List<Name> lost = new ArrayList<>();

@@ -36,7 +36,7 @@ public interface Ledger {
 
   /** The names that a commit changed. They are read from its history, and only during the call. */
   interface Owners {
-    /** All of them, or any this many if there are more. */
+    /** All the changed names, or any this many if there are more. */
     Set<Name> upTo(int limit);
   }
 

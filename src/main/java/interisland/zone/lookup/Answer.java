@@ -58,8 +58,8 @@ public record Answer(
   }
 
   /**
-   * Whether it rests on the absence of a name, or of a cut, from a zone that an island other than
-   * this one could confirm.
+   * Whether the answer rests on the absence of a name, or of a cut, from a zone that an island
+   * other than this one could confirm.
    */
   public boolean isAbsentAbroad(String island) {
     Zone lacking = status == Status.NXDOMAIN ? end : status == Status.NODATA ? uncut : null;

@@ -28,7 +28,8 @@ final class ChainStep {
   int from;
 
   /**
-   * Their type, or ANY for all. Their end is found only as they are given, as a set may be huge.
+   * The selected records' type, or ANY for all. Their end is found only as they are given, as a set
+   * may be huge.
    */
   private int selected = NOTHING;
 

@@ -20,7 +20,7 @@ public final class Lookup {
   }
 
   /**
-   * The same, for a client.
+   * Looks a name up for a client.
    *
    * @param used hears of each name that is found
    * @param sized takes each record's size before it is copied, and may refuse by throwing

@@ -15,7 +15,7 @@ final class ProofOwner {
 
   final byte[] owner = new byte[Name.MAX_BYTES];
 
-  /** It is 0 if the zone has no chain. */
+  /** The owner's length, or 0 if the zone has no chain. */
   int ownerLength;
 
   long ownerHash;

@@ -22,7 +22,7 @@ public final class ProvedVerdicts {
   /** The first byte of a proof that goes with an answer from a wildcard. */
   static final byte FOR_ANSWER = 0;
 
-  /** The same for one that denies the name, a type, or a cut's DS set. */
+  /** The first byte of a proof that denies the name, a type, or a cut's DS set. */
   static final byte FOR_DENIAL = 1;
 
   private static final int MAX_DATA_BYTES = 0xffff;

@@ -9,7 +9,7 @@ interface RecordSink {
   void accept(
       byte[] owner, int ownerFrom, int ownerTo, int type, int ttl, byte[] data, int from, int to);
 
-  /** Whether it would drop any more. */
+  /** Whether the sink would drop any more records. */
   default boolean isFull() {
     return false;
   }

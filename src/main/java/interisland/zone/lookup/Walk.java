@@ -305,7 +305,7 @@ final class Walk {
     return gatherer;
   }
 
-  /** Whether it denies a DS set, and not by the signed zone that would have it. */
+  /** Whether the reply denies a DS set, and not by the signed zone that would have it. */
   boolean lacksProofOfNoDs() {
     ChainStep link = last();
     return isNegative()

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 public final class Unproven {
   private SortedSet<Name> zones = new TreeSet<>();
 
-  /** Those of the zones whose full copy took the place of names that were being answered. */
+  /** The unproven zones whose full copy took the place of names that were being answered. */
   private SortedSet<Name> replacing = new TreeSet<>();
 
   public void add(Name apex, boolean replacesNames) {

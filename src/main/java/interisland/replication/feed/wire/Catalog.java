@@ -156,7 +156,10 @@ public final class Catalog {
     return bucketsAfter(buckets, change);
   }
 
-  /** The same, on top of those of another change, which must have touched other buckets. */
+  /**
+   * The buckets after a change, on top of those of an earlier change, which must have touched other
+   * buckets.
+   */
   public SortedMap<Long, byte[]> bucketsAfter(SortedMap<Long, byte[]> before, Change change) {
     SortedMap<Long, SortedMap<Long, Listing>> touched = new TreeMap<>();
     for (long id : change.delisted()) {

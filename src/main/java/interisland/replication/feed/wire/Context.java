@@ -91,7 +91,7 @@ public record Context(
             });
   }
 
-  /** Whether it is an own zone that goes with its suffix, as all but the local ones do. */
+  /** Whether the zone is an own one that goes with its suffix, as all but the local zones do. */
   public boolean isHeldByDeed(Zone zone) {
     return zone.info().origin().equals(island()) && !suffixes.local().has(zone.apex());
   }

@@ -139,7 +139,7 @@ public record Control(String origin, long session, Body body) {
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   public record Unknown() implements Body {}
 
-  /** Of a kind that this version does not know. */
+  /** A message of a kind that this version does not know. */
   public record Other() implements Body {}
 
   /**
@@ -154,7 +154,7 @@ public record Control(String origin, long session, Body body) {
     APART(2),
     /** No transactions, though their history must be kept. */
     PAUSE(3),
-    /** As the first, from a subscriber that knows that the zone has forked. */
+    /** As {@link #FOLLOW}, from a subscriber that knows that the zone has forked. */
     FORKED(4);
 
     private final int code;

@@ -93,12 +93,17 @@ public record Cursor(
     return new Cursor(Spot.at(NONE), 0, old.needsAfter, new TreeMap<>(), true);
   }
 
-  /** Whether it only remembers what history is needed, while the subscriber opens a session. */
+  /**
+   * Whether the cursor only remembers what history is needed, while the subscriber opens a session.
+   */
   public boolean awaitsPosition() {
     return !forked && spot.equals(Spot.at(NONE));
   }
 
-  /** Whether any history is kept for it. None is for a zone that has forked or was declined. */
+  /**
+   * Whether any history is kept for this cursor. None is for a zone that has forked or was
+   * declined.
+   */
   public boolean holdsHistory() {
     return !forked && !(confirmed.isEmpty() && spot.equals(Spot.PAUSED));
   }

@@ -35,10 +35,10 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
 
   /** What the origin says of the names under a suffix. */
   public enum Standing {
-    /** Another island holds them. */
+    /** Another island holds the names. */
     AWAY,
     HELD,
-    /** It holds them, and its root or {@code arpa} zone has some of them. */
+    /** The origin holds the names, and its root or {@code arpa} zone has some of them. */
     MERGED,
     /** Only among the changes to a list: the suffix has left it. */
     GONE

@@ -106,8 +106,9 @@ public record Seal(int size, Stamp stamp, List<byte[]> siblings, byte[] signatur
   }
 
   /**
-   * The same, but a check that matches spares the signature, which takes most of a millisecond. It
-   * must have come in a message from the origin itself, so that it has only accidents to catch.
+   * Checks the statements, sparing the signature, which takes most of a millisecond, if the check
+   * matches. The check must have come in a message from the origin itself, so that it has only
+   * accidents to catch.
    */
   public Opened open(
       Context context, String origin, long epoch, SortedMap<Integer, byte[]> leaves, byte[] check) {

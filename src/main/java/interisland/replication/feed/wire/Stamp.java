@@ -11,7 +11,7 @@ import interisland.base.codec.ByteWriter;
  * @param position rises with each change. It is the origin's time, unless that would not be later
  */
 public record Stamp(int run, long position) {
-  /** Of all that an origin had when its timeline began. Every branch has that. */
+  /** The stamp of all that an origin had when its timeline began. Every branch has that. */
   public static final Stamp START = new Stamp(0, 0);
 
   public boolean isStart() {

@@ -73,11 +73,11 @@ public final class Timeline {
   public enum Verdict {
     /** The change is part of this branch. */
     COVERED,
-    /** It is of the last run, and later than the last heartbeat. */
+    /** The change is of the last run, and later than the last heartbeat. */
     AHEAD,
-    /** It is later than the last heartbeat, and of a run that is unknown here. */
+    /** The change is later than the last heartbeat, and of a run that is unknown here. */
     UNHEARD,
-    /** This branch has passed its position without it. */
+    /** This branch has passed the change's position without that change. */
     FORGOTTEN;
 
     /** Whether the change is of this branch, as far as the branch has been heard. */
@@ -102,7 +102,7 @@ public final class Timeline {
   private final byte[] tipKey;
   private final byte[] preludeKey;
 
-  /** By their places, from 0. */
+  /** The runs, by their places from 0. */
   private final StoredMap<Row> rows;
 
   private Tip tip;

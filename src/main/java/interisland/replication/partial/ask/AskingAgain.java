@@ -148,7 +148,10 @@ final class AskingAgain {
     }
   }
 
-  /** It goes behind any names that are asked for again, so its answer says that all have come. */
+  /**
+   * Asks for a comparison of a doubted zone. The request goes behind any names that are asked for
+   * again, so its answer says that all have come.
+   */
   private void compare(Origin origin, Name apex, Repairs.@Nullable Doubt doubt) {
     Zone zone = replica.zones().snapshot().get(apex);
     if (doubt != null) {

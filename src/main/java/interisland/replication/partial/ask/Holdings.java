@@ -33,9 +33,9 @@ public final class Holdings {
     HELD,
     /** A request to forget it is queued. */
     IDLE,
-    /** That request has left. */
+    /** The request to forget the name has left. */
     TOLD,
-    /** It has been used since, so no such request may leave. */
+    /** The name has been used since, so no such request may leave. */
     RECALLED,
     /** An operator has dropped it, which neither idleness nor a use changes. */
     ORDERED;

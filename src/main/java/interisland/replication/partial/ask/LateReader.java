@@ -45,7 +45,7 @@ record LateReader(
             .noneMatch(other -> other.isWithin(apex) || apex.isWithin(other));
   }
 
-  /** Takes those that are due, until they come to this many names. */
+  /** Takes the late replies that are due, until they come to this many names. */
   void release(Origin origin, int names) {
     for (int taken = 0; taken < names; ) {
       Name sealed = sealedZone(origin);

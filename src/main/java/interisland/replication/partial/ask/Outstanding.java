@@ -58,7 +58,10 @@ public final class Outstanding {
     return kept == null ? null : kept.wanted;
   }
 
-  /** The same for any thread. It seldom needs the lock, which the state loop may hold for long. */
+  /**
+   * Like {@link #get}, but for any thread. It seldom needs the lock, which the state loop may hold
+   * for long.
+   */
   Origin.@Nullable Wanted peek(Name name) {
     Key key;
     synchronized (peeking) {
@@ -106,7 +109,7 @@ public final class Outstanding {
     recent.note(key, new Kept(place, true, Origin.Wanted.read(row)));
   }
 
-  /** The same, but the name goes to the end of the log. */
+  /** Amends an outstanding name, and moves it to the end of the log. */
   synchronized void moveToEnd(Name name, Origin.Wanted wanted) {
     Key key = key(name);
     Kept before = requireNonNull(find(name, key, store::probe));

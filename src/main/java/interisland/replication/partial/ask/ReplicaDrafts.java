@@ -104,7 +104,7 @@ final class ReplicaDrafts {
     drafts.clear();
   }
 
-  /** It means nothing while the zone is empty. */
+  /** The zone's stored digest, which means nothing while the zone is empty. */
   long digest(Name apex) {
     byte[] stored = replica.store().get(key(apex));
     return stored == null ? 0 : new ByteReader(stored).u64();

@@ -31,7 +31,7 @@ public final class Answering {
     transport.listen(Transport.Channel.REQUEST, new Requests());
   }
 
-  /** Those that wait only for a heartbeat take turns, if they are many. */
+  /** Subscribers that wait only for a heartbeat take turns, if they are many. */
   public void lead() {
     int rounds = Math.max(1, Math.ceilDiv(subscriptions.subscribers().size(), QUIET_A_TURN));
     round = (round + 1) % rounds;

@@ -18,7 +18,9 @@ record LinkShare(StateContext replica, Transport transport) {
   /** Loss delays receipts too, and a lossy link would idle if each late one stopped the changes. */
   private static final int REPLIES_UNPACED = 8;
 
-  /** So that little more is sent than an answer needs. */
+  /**
+   * The most bytes of changes on a rationed link, so that little more is sent than an answer needs.
+   */
   private static final int RATIONED_BYTES = 200;
 
   private static final long RECEIPT_MARGIN_MS = 2000;

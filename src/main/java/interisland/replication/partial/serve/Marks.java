@@ -51,7 +51,7 @@ final class Marks {
     queue.add(entry);
   }
 
-  /** Whether any can be taken while this zone, if there is one, is being swept. */
+  /** Whether any mark can be taken while this zone, if there is one, is being swept. */
   boolean hasNext(@Nullable Name swept) {
     return !shared.isEmpty()
         || byZone.size() > (swept != null && byZone.containsKey(swept) ? 1 : 0);

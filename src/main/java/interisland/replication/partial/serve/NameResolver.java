@@ -20,7 +20,7 @@ public interface NameResolver {
     return true;
   }
 
-  /** What its zone would say of a name that does not exist. It changes nothing. */
+  /** What the zone would say of a name that does not exist. It changes nothing. */
   default Verdict denial(Name apex, Name name) {
     return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
   }

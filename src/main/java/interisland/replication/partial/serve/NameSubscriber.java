@@ -96,7 +96,8 @@ public final class NameSubscriber {
   }
 
   /**
-   * Whether it has old watches still. They are not marked, and it is told nothing until they go.
+   * Whether the subscriber has old watches still. They are not marked, and it is told nothing until
+   * they go.
    */
   boolean isLeaving() {
     return leavingFrom != null;
@@ -130,7 +131,7 @@ public final class NameSubscriber {
     return marks.hasNext(swept());
   }
 
-  /** Whether it has more changes to come than a message or two will carry. */
+  /** Whether the subscriber has more changes to come than a message or two will carry. */
   boolean hasBacklog() {
     return sweep != null || marks.hasBacklog();
   }

@@ -57,9 +57,9 @@ public final class ReplyWriter {
   /** Why a verdict is looked at. */
   private enum Cause {
     CHANGE,
-    /** It ends the asker's wait. */
+    /** The verdict ends the asker's wait. */
     ANSWER,
-    /** It was asked for, and another zone's verdict ends the wait. */
+    /** The name was asked for, and another zone's verdict ends the wait. */
     COMPANION
   }
 
@@ -421,7 +421,10 @@ public final class ReplyWriter {
         : served.checked && isSettled(zone.apex());
   }
 
-  /** Whether its verdicts would hold up the replies behind them, and can all go in one late one. */
+  /**
+   * Whether the name's verdicts would hold up the replies behind them, and can all go in one late
+   * one.
+   */
   private boolean isBulky(List<Zone> homes, Name name) {
     if (homes.stream().mapToLong(zone -> zone.entryBytes(name)).sum() < BULKY_BYTES) {
       return false;

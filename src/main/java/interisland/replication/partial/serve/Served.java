@@ -9,7 +9,7 @@ final class Served {
   /** How many names are subscribed. */
   long names;
 
-  /** How many of them are marked, and await a look. */
+  /** How many subscribed names are marked, and await a look. */
   long marked;
 
   /** No section was sent yet. */

@@ -276,12 +276,12 @@ public final class Subscriptions implements Ledger.Listener {
     return false;
   }
 
-  /** That of an own zone as it is now. */
+  /** The lineage of an own zone as it is now. */
   Lineage lineage(Zone zone) {
     return lists.lineageOfOwn(zone.apex(), zone.head().epoch());
   }
 
-  /** Whether requests for its names must wait, after a restore or a new founding. */
+  /** Whether requests for the zone's names must wait, after a restore or a new founding. */
   boolean isHeldBack(Zone zone) {
     return zone.info().unsound() || SerialGuard.isHeldBack(replica.island(), zone);
   }
@@ -298,7 +298,7 @@ public final class Subscriptions implements Ledger.Listener {
     return zone.info().origin().equals(replica.island()) && lists.isHidden(zone.apex());
   }
 
-  /** Whether it is our own zone, and other islands may know of it. */
+  /** Whether the zone is our own, and other islands may know of it. */
   boolean isOffered(Zone zone) {
     return zone.info().origin().equals(replica.island())
         && !lists.isHidden(zone.apex())

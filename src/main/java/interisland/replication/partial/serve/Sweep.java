@@ -42,13 +42,13 @@ final class Sweep {
   /** Whether every name is sent, into an emptied replica, and not only those that differ. */
   final boolean afresh;
 
-  /** The log position that began it. */
+  /** The log position that began this sweep. */
   private final long id;
 
   private final long beganAt;
   private @Nullable Zone version;
 
-  /** That of the version. */
+  /** The lineage of {@link #version}. */
   private Lineage lineage = Lineage.start(0);
 
   /** The next key of the watches, or their end and then the {@link Latecomers}. */

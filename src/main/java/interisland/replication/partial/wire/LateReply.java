@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * @param sections none has an end
  */
 public record LateReply(long number, long after, long heard, List<ReplySection> sections) {
-  /** Its first byte. Requests share the channel. */
+  /** A late reply's first byte. Requests share the channel. */
   public static final int TAG = 0x82;
 
   public static LateReply read(byte[] message) {
@@ -28,7 +28,7 @@ public record LateReply(long number, long after, long heard, List<ReplySection> 
     return new LateReply(in.varint(), in.varint(), in.varint(), ReplySection.readAll(in));
   }
 
-  /** What it says of some of its names. */
+  /** What this reply says of some of its names. */
   public LateReply only(Predicate<Name> chosen) {
     List<ReplySection> parts = new ArrayList<>();
     for (ReplySection section : sections) {

@@ -62,7 +62,7 @@ public record NameRequest(
 
   /** A message of requests. Its time is the asker's. */
   public record Message(long time, List<NameRequest> requests) {
-    /** Its first byte, which tells it from the other messages on its channels. */
+    /** The message's first byte, which tells it from the other messages on its channels. */
     public static final int TAG = 1;
 
     public static Message read(byte[] message) {

@@ -8,7 +8,7 @@ import interisland.base.codec.ByteWriter;
  * acknowledgement says only that they are stored.
  */
 public record Receipt(long number) {
-  /** Its first byte. Requests share the channel. */
+  /** A receipt's first byte. Requests share the channel. */
   public static final int TAG = 0x83;
 
   public static Receipt read(byte[] message) {

@@ -112,7 +112,7 @@ public record Reply(
         Extras.read(in));
   }
 
-  /** It has 32 bits, and is never 0. */
+  /** A reply's hash has 32 bits, and is never 0. */
   public static long hash(byte[] message) {
     return Math.max(1, ReplySection.digest(Sha256.of(message)) >>> Integer.SIZE);
   }

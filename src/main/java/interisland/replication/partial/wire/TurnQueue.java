@@ -26,7 +26,7 @@ public final class TurnQueue {
     levels[request.turn().level()].add(request.toBytes());
   }
 
-  /** The same, with a number for {@link #takeNoted} to give back. */
+  /** Queues a request, with a number for {@link #takeNoted} to give back. */
   public void add(NameRequest request, long note) {
     changed = true;
     byte[] bytes = request.toBytes();

@@ -85,7 +85,7 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether it is still in the federation. */
+  /** Whether the island is still in the federation. */
   default boolean isIsland(String name) {
     return true;
   }
