@@ -100,7 +100,7 @@ final class CopyMaker {
     }
   }
 
-  /** Whether it is making a copy of the zone at this sequence or a later one. */
+  /** Whether a copy of the zone is being made, at this sequence or a later one. */
   boolean isMaking(long id, long leastSequence) {
     Long sequence = underWay.get(id);
     return sequence != null && sequence >= leastSequence;
@@ -141,7 +141,7 @@ final class CopyMaker {
       return null;
     }
     Listing listing = own.catalog.require(id);
-    return new Encoding(id, zone, own.lastChange(listing), listing.trueAt(own.state.beat.time()));
+    return new Encoding(id, zone, own.lastChange(listing), listing.trueAt(own.heartbeat.time()));
   }
 
   private boolean start(Feed own, List<Encoding> batch, Runnable idle) {
