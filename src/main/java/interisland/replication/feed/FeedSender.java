@@ -111,7 +111,10 @@ final class FeedSender {
   private final Turnstile turnstile = new Turnstile();
   private final Supplier<Registry> registry;
 
-  /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
+  /**
+   * The subscribers of our own feed that wait {@link #REST_MS} for more. A forwarder passes on what
+   * comes, at the origin's pace.
+   */
   private final Set<Pipeline> resting = new HashSet<>();
 
   FeedSender(
@@ -145,7 +148,7 @@ final class FeedSender {
   }
 
   private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
-    if (feed.state.intake != null) {
+    if (feed.incoming.isUnderWay()) {
       return; // the list is not that of any heartbeat
     }
     if (feed.own && context.suffixes().isSilent()) {
@@ -161,8 +164,8 @@ final class FeedSender {
             isPassedOver(subscriber)
                 || !lacksAny(feed, subscriber)
                 || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
-    // The others wait for a message or an order, which wakes the feed. Our own is visited in every
-    // turn.
+    // The other subscribers wait for a message or an order, which wakes the feed. Our own feed is
+    // visited in every turn.
     waiting.stream()
         .filter(subscriber -> !feed.own && feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
@@ -174,7 +177,7 @@ final class FeedSender {
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
       waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
-      // Those that need the zone list first would otherwise stay a message behind the rest.
+      // Subscribers that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =
           waiting.stream().filter(each -> lacksList(feed, each)).toList();
       read.clear();
@@ -236,12 +239,12 @@ final class FeedSender {
   }
 
   private static boolean lacksList(Feed feed, FeedSubscriber subscriber) {
-    return subscriber.pipeline.listSent(subscriber) != feed.state.version;
+    return subscriber.pipeline.listSent(subscriber) != feed.heartbeat.version();
   }
 
   private Pipeline.@Nullable Plan plan(Feed feed, FeedSubscriber subscriber, boolean bulkDrained) {
     FeedSubscriber.State state = subscriber.state;
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     long listSent = subscriber.pipeline.listSent(subscriber);
     boolean signed = feed.own || beat.signature().length > 0;
     if (state.epoch != feed.epoch()) {
@@ -250,7 +253,7 @@ final class FeedSender {
           ? bulletin(feed, listSent)
           : null;
     }
-    if (listSent != feed.state.version) {
+    if (listSent != feed.heartbeat.version()) {
       // A subscriber that has heard more than we have, by another way, waits for us.
       return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
           ? bulletin(feed, listSent)
@@ -280,10 +283,10 @@ final class FeedSender {
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
     ListedDeeds deeds = feed.deeds.since(listSent);
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         List.of(),
         entries.size(),
         () -> {
@@ -322,10 +325,10 @@ final class FeedSender {
         continue;
       }
       Cursor.Spot spot = planned.getOrDefault(id, cursor.spot());
-      // Its receiver could not know that a copy is of our side of a fork.
+      // The subscriber could not know that a copy is of our side of a fork.
       boolean copyReady =
           spot.owesCopy()
-              && !feed.state.forked.contains(id)
+              && !feed.forks.hasNumber(id)
               && (Serving.copyFor(feed, zone, id, spot) != null
                   || hasEarlyPart(feed, zone, id, spot));
       if (copyReady) {
@@ -381,7 +384,7 @@ final class FeedSender {
     return write(feed, stretches, !toHeads || left > 0, false);
   }
 
-  /** All rests end together, so that those who are current go on sharing their messages. */
+  /** All rests end together, so that subscribers that are current go on sharing their messages. */
   private void rest(Pipeline pipeline) {
     if (resting.isEmpty()) {
       Loop loop = context.replica().loop();
@@ -447,7 +450,7 @@ final class FeedSender {
     Instalment instalment = new Instalment(List.of(piece), true, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
         piece.stored().length / USUAL_COMPRESSION,
         null,
@@ -478,7 +481,7 @@ final class FeedSender {
             inOrder.stream().flatMap(each -> each.steps().stream()).toList(), backlog, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         moves,
         bytes,
         feed.own ? List.of(epoch, listed) : null,
@@ -556,7 +559,7 @@ final class FeedSender {
     if (!moves.isEmpty()) {
       return new Pipeline.Plan(
           SessionStream.QUICK,
-          feed.state.version,
+          feed.heartbeat.version(),
           moves,
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
@@ -575,14 +578,14 @@ final class FeedSender {
       moves.add(end(feed, large, kept, spot, proofs));
       return new Pipeline.Plan(
           SessionStream.BULK,
-          feed.state.version,
+          feed.heartbeat.version(),
           moves,
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
     }
 
     moves.add(new FeedCommand.Move(large, spot, spot.withPart(parts.folder(), index + 1)));
-    return new Pipeline.Plan(SessionStream.BULK, feed.state.version, moves, bytes, null);
+    return new Pipeline.Plan(SessionStream.BULK, feed.heartbeat.version(), moves, bytes, null);
   }
 
   /** Whether a copy that is still being made has a stored part that is yet to be sent. */
