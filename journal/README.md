@@ -9,6 +9,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 |---|---|
 | [worst-day-rate](worst-day-rate.md) | the highest rate on the worst day, beside the peers |
 | [batching-lookups](batching-lookups.md) | one rule for gathering lookups, one socket, and taking the tuning out |
+| [near-the-limit](near-the-limit.md) | what fails first near the highest rate, and the tuning that showed no gain |
 | [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
 | [warming-up](warming-up.md) | compiling the drain before a blackout ends |
 | [moving-whole-zones](moving-whole-zones.md) | how often a large zone is built and written, one stored upload, large sets, and listing held names |

@@ -4,7 +4,7 @@
 
 Three quarters of a lookup worker's time is the kernel's, and [no server on sockets](lookup-speed.md#the-generators-share) can be twice as quick as Knot.
 AF_XDP hands frames to a process before the IP stack sees them. The aim is four times the better peer's rate on the worst day, and the bar for shipping it is 1.4 times our own sockets.
-**It gained about 1.5 times over our sockets, so it is shipped as a switch. The aim is far missed.**
+**At full size it held 1.44 times our sockets' rate, so it is shipped as a switch. The aim is far missed.**
 
 ## The first trial (a917f01, taken out in ec4b8bb)
 
@@ -57,7 +57,21 @@ The guest ran nothing else, but its host withheld 1 to 10% of the processors' ti
 
 AF_XDP held 1.56 times our sockets' rate on 4% more CPU. The steps are coarse, so the limits' true ratio could be from 1.2 to 2. The workers and arrivals took 9.1 µs a lookup against 16.1, and the load's side 4.3 against 6.1.
 That is 1.5 times Knot. Half the size favours the peers, whose cost is their drain. Our misses failed first, by seconds. These runs are from before tickets were redesigned, and before [batches were mended for cards](batching-lookups.md#behind-a-network-card).
-The full size has not been run.
+
+## At full size
+
+These are days of 1713ecac, with [trial settings](near-the-limit.md#what-was-tried-and-left-out) on both sides that were later left out. Seed 7351, `--load-only`, six load threads.
+The two ran side by side, and swapped halves of the guest. Its host withheld 2,600 s of processor time over the six days, beside 10,900 s that it gave.
+
+| | a second | late in the worst 10 s, % | a survivor, % of a core | the workers | arrivals | the fence's probes |
+|---|---|---|---|---|---|---|
+| AF_XDP | 226,000 | 0.90, 0.44 | 185, 177 | 54, 54 | 38, 39 | 11, 11 |
+| our sockets | 157,000 | 0.55, 0.43 | 191, 188 | 73, 73 | 40, 41 | 7, 6 |
+| AF_XDP | 260,000\* | 100 | | | | |
+| our sockets | 180,000\* | 100 | | | | |
+
+So it passed twice at 1.44 times the rate, on less CPU, and it stays. The margin is thin: the two failures never left their cold start, so they show neither limit, but sockets had only 5% of their cores left.
+The workers and arrivals took 8.2 µs a lookup against 14.4. The rest of a gateway costs the same either way, and is half of the whole. No peer ran on that guest.
 
 ## Where the time goes
 
@@ -84,3 +98,4 @@ Even so, a gateway that starts cold near its limit can stay overloaded for over 
 
 e92317da let batches grow behind a card that delivers in bursts. Over veth pairs on a busy machine it saved about 9 points, but a client with a fixed window got 24 to 38% fewer lookups.
 No worst day had shown which matters more, and it changed the default path, so it waits for that run.
+In the days above, the probes' thread took 11 points by AF_XDP and 3 on loopback, so that is the next thing to cut.

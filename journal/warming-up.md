@@ -48,6 +48,8 @@ for a build from before the warm-up and one with it, in turn on a busy machine. 
 So it takes 14 of the 22 points that a cold gateway pays. **A gateway that has drained before gains nothing.** It costs a few seconds of CPU before the contact, most of which the drain would have spent compiling.
 Its own effect on the worst day's highest rate was not measured.
 
+Its lookups later gained [more forms](near-the-limit.md#what-was-kept).
+
 ## What it does not do
 
 A contact that the plan does not show gets no warm-up, and nor does a gateway that starts within a contact. The link, the ciphers and the saving of checkpoints still compile in the drain.
