@@ -45,7 +45,16 @@ By calculation a survivor spends 8.5 µs on a lookup and its share of a miss, an
 With more forms, neither survivor of the next day threw any of `zone.lookup` away between the 15th and the 57th second. A form that it lacks, such as a referral from a zone that had none, still does that once.
 
 **A checkpoint releases each shard once it is written (f23fbbb9).** It used to keep its snapshot until the files had been synced and read back.
-SAVEFIGURES
+
+Two pairs of days\* ran at 20,000 a second, with both labs on the same four cores of a very busy machine. Their drains took over 120 s, so checkpoints were slow, which favours this change. A third pair stalled.
+
+| | before both changes | after |
+|---|---|---|
+| peak MiB | 641, 614 | 603, 578 |
+| collections that the tables asked for, on each survivor | 30, 33, 34, 34 | 35, 28, 28, 31 |
+| optimised units that met an unforeseen case in `zone.lookup` | 11, 14, 13, 13 | 2, 4, 3, 3 |
+
+We had expected fewer collections, and none shows. Neither change was timed on an idle machine. One day\* alone on those cores drained in 49.8 s, and peaked at 532 MiB.
 
 ## What was tried and left out
 
