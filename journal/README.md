@@ -139,6 +139,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [thin-links](thin-links.md) | a site at 2.4 kbit/s after a cut |
 | [ages-without-clocks](ages-without-clocks.md) | dating another island's word by round trips |
 | [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
+| [owners-of-a-feed](owners-of-a-feed.md) | giving each stored fact of a feed one owner, with the same bytes |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
 ## The process
@@ -180,6 +181,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [baseline](baseline.md) | the first full-size run |
 | [cost-of-the-rules](cost-of-the-rules.md) | the full worst day on 0.5, beside 0.4.0 |
 | [ten-times](ten-times.md) | what ten times the size exposed |
+| [reading-the-manual](reading-the-manual.md) | what a newcomer misread in the guide, and what was rewritten |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
 
 ## Older words

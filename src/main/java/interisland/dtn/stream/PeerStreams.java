@@ -7,30 +7,33 @@ import java.util.List;
 
 /** The state of the messages between this island and one other. It is stored as Cbor. */
 final class PeerStreams {
-  /** One channel, both ways. Numbers count fragments. */
+  /** One channel, both ways. Numbers count fragments. Most are unused, and then store nothing. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   static final class Streams {
     public long next;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges unacknowledged = new Ranges();
 
     /** When the first unacknowledged fragment became the first, or was last sent again. */
     public long stalledSince;
 
     /** When the first unacknowledged fragment became the first, or 0 with none. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unacknowledgedSince;
 
     /** The fragments below this were written before the other's epoch was known. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long unnamedBelow;
 
-    /** How many {@link SharedBodies} it holds. */
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    /** How many {@link SharedBodies} this stream holds. */
     public long shares;
 
     public long delivered;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges received = new Ranges();
 
     /** The fragments received and not yet delivered that end a message. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges ends = new Ranges();
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -80,11 +83,11 @@ final class PeerStreams {
   /** When we last found that we had forgotten messages within an epoch, or 0. */
   public long startedOverAt;
 
-  /** Whether this island has been restored since then. */
+  /** Whether this island has been restored since {@link #startedOverAt}. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean restoredSince;
 
-  /** 0 until we have heard from it. */
+  /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
 
   public boolean outgoingRenewed;
@@ -94,7 +97,7 @@ final class PeerStreams {
   /** Set when we were restored, until the readers have been told. */
   public boolean owesRestart;
 
-  /** Counts its acknowledgements, which show that it is alive. */
+  /** Counts the other island's acknowledgements, which show that it is alive. */
   public long acks;
 
   /** The mission time of its last packet, or 0. */
@@ -122,8 +125,8 @@ final class PeerStreams {
   }
 
   /**
-   * Whether it has answered, but kept none of the fragments that named no epoch. An island that has
-   * had an earlier life does that.
+   * Whether the other island has answered, but kept none of the fragments that named no epoch. An
+   * island that has had an earlier life does that.
    */
   boolean refusedUnnamed() {
     return acks > 0

@@ -57,9 +57,13 @@ public final class Plan {
     return all != null && all.size() == 1 && all.contains(hub);
   }
 
-  /** Those that the party has a contact with, in either direction, sorted by name. */
+  /** The parties that this party has a contact with, in either direction, sorted by name. */
   public List<String> neighbours(String party) {
     return List.copyOf(neighbours.getOrDefault(party, Collections.emptySortedSet()));
+  }
+
+  public int neighbourCount(String party) {
+    return neighbours.getOrDefault(party, Collections.emptySortedSet()).size();
   }
 
   /** The window that is open at this time. */

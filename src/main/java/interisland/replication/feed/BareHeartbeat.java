@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import interisland.base.codec.MalformedException;
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.state.Trail;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
@@ -24,7 +25,7 @@ final class BareHeartbeat {
         && isBare(FeedMessage.decode(send.message()));
   }
 
-  /** Returns false, and sends nothing, if it would be the session's first message. */
+  /** Returns false, and sends nothing, if the heartbeat would be the session's first message. */
   static boolean send(
       Context context,
       Feed feed,

@@ -64,14 +64,13 @@ final class Claims {
    */
   boolean isTaken(@Nullable Zone zone) {
     Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
-    return keeps(zone)
-        || (zone != null && feed != null && feed.state.withdrawn.contains(zone.apex()));
+    return keeps(zone) || (zone != null && feed != null && feed.forks.isWithdrawn(zone.apex()));
   }
 
   /** Whether an origin's list may answer and deny a name. */
   boolean speaksFor(Feed feed, Name name) {
     Deed deed = registry.tenures.deeds().of(name);
-    ListedDeeds listed = feed.state.deeds;
+    ListedDeeds listed = feed.deeds.get();
     return deed != null
         && deed.holder().equals(feed.origin)
         && registry.topology().isIsland(feed.origin)
@@ -173,7 +172,7 @@ final class Claims {
     }
     Feed feed = registry.feeds.get(deed.holder());
     // No list without deeds speaks for a later generation, so only generation 0 needs this.
-    return deed.since() == 0 && (feed == null || feed.state.deeds == null);
+    return deed.since() == 0 && (feed == null || feed.deeds.get() == null);
   }
 
   private Map<Name, Claim> claims(Zones before) {
@@ -184,8 +183,9 @@ final class Claims {
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {
-      if (!feed.own && feed.state.deeds != null) {
-        feed.state.deeds.entries().keySet().stream()
+      ListedDeeds listed = feed.deeds.get();
+      if (!feed.own && listed != null) {
+        listed.entries().keySet().stream()
             .filter(suffix -> feed.origin.equals(deeds.holder(suffix)))
             .forEach(bounds::add);
       }
@@ -248,11 +248,12 @@ final class Claims {
       return new Claim(name, holder, false);
     }
     // A long list's deeds are known before its zones are.
-    boolean entering = feed.state.intake != null && isAwaitedFromAnother(before, name);
+    boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
     if (entering || !speaksFor(feed, name)) {
       return Claim.awaited(name, holder);
     }
-    boolean merged = feed.state.deeds != null && feed.state.deeds.isMerged(name);
+    ListedDeeds listed = feed.deeds.get();
+    boolean merged = listed != null && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
   }
 

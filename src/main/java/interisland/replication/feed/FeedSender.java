@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.federation.plan.Plan;
 import interisland.replication.feed.wire.Catalog;
@@ -19,6 +20,7 @@ import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -59,6 +61,12 @@ final class FeedSender {
    */
   private static final long REST_MS = 250;
 
+  /**
+   * What a fleet's rest gains for each command that a message needs, so that a stream of changes
+   * leaves the state loop time for the updates themselves.
+   */
+  private static final long REST_A_COMMAND_MS = 24;
+
   private record Alike(Pipeline.Plan plan, List<FeedSubscriber> subscribers) {}
 
   private record Stretch(
@@ -87,6 +95,7 @@ final class FeedSender {
   /** A sequence of an own zone at which a full segment has ended. */
   private record Seam(long id, long sequence) {}
 
+  private static final int MAX_TURNS_PASSED_OVER = 4;
   private static final int MAX_SEAMS = 4096;
 
   /** What has been read for the present round of subscribers. */
@@ -102,7 +111,10 @@ final class FeedSender {
   private final Turnstile turnstile = new Turnstile();
   private final Supplier<Registry> registry;
 
-  /** Of our own feed only. A forwarder passes on what comes, at the origin's pace. */
+  /**
+   * The subscribers of our own feed that wait {@link #REST_MS} for more. A forwarder passes on what
+   * comes, at the origin's pace.
+   */
   private final Set<Pipeline> resting = new HashSet<>();
 
   FeedSender(
@@ -121,7 +133,22 @@ final class FeedSender {
 
   /** Plans a message for each subscriber, round after round. Those due the same share one. */
   void pump(Feed feed) {
-    if (feed.state.intake != null) {
+    pump(feed, feed.subscribers.values());
+  }
+
+  /** In a fleet, the others wait for the next turn. Each commit would otherwise visit them all. */
+  private void pumpAfter(Feed feed, List<FeedSubscriber> sent) {
+    pump(
+        feed,
+        feed.subscribers.size() <= 2 * MAX_ALIKE
+            ? feed.subscribers.values()
+            : sent.stream()
+                .filter(each -> each.equals(feed.subscribers.get(each.island)))
+                .toList());
+  }
+
+  private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
+    if (feed.incoming.isUnderWay()) {
       return; // the list is not that of any heartbeat
     }
     if (feed.own && context.suffixes().isSilent()) {
@@ -131,10 +158,14 @@ final class FeedSender {
       agenda.changed(feed.origin);
       return;
     }
-    List<FeedSubscriber> waiting = new ArrayList<>(feed.subscribers.values());
-    waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
-    // The others wait for a message or an order, which wakes the feed. Our own is visited in every
-    // turn.
+    List<FeedSubscriber> waiting = new ArrayList<>(subscribers);
+    waiting.removeIf(
+        subscriber ->
+            isPassedOver(subscriber)
+                || !lacksAny(feed, subscriber)
+                || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
+    // The other subscribers wait for a message or an order, which wakes the feed. Our own feed is
+    // visited in every turn.
     waiting.stream()
         .filter(subscriber -> !feed.own && feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
@@ -145,8 +176,8 @@ final class FeedSender {
               context.transport(),
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
-      waiting.removeIf(subscriber -> !round.hasRoom(subscriber, SessionStream.QUICK));
-      // Those that need the zone list first would otherwise stay a message behind the rest.
+      waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
+      // Subscribers that need the zone list first would otherwise stay a message behind the rest.
       List<FeedSubscriber> unlisted =
           waiting.stream().filter(each -> lacksList(feed, each)).toList();
       read.clear();
@@ -174,11 +205,26 @@ final class FeedSender {
             .gather(Gatherers.windowFixed(MAX_ALIKE))
             .forEach(
                 some ->
-                    new PlannedMessage(context, turnstile, alike.plan(), some, () -> pump(feed))
+                    new PlannedMessage(
+                            context, turnstile, alike.plan(), some, () -> pumpAfter(feed, some))
                         .start(feed, encodings));
       }
       waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
     }
+  }
+
+  private static boolean isPassedOver(FeedSubscriber subscriber) {
+    return subscriber.pipeline.turnsPassedOver > 0 && subscriber.pipeline.turnsPassedOver-- > 0;
+  }
+
+  /** Most of a fleet may be out of reach, and asking after each would take most of every turn. */
+  private static boolean hasRoom(Feed feed, Round round, FeedSubscriber subscriber) {
+    boolean room = round.hasRoom(subscriber, SessionStream.QUICK);
+    if (!room && feed.own) {
+      subscriber.pipeline.turnsPassedOver =
+          Math.min(MAX_TURNS_PASSED_OVER, feed.subscribers.size() / (4 * MAX_ALIKE));
+    }
+    return room;
   }
 
   private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {
@@ -193,12 +239,12 @@ final class FeedSender {
   }
 
   private static boolean lacksList(Feed feed, FeedSubscriber subscriber) {
-    return subscriber.pipeline.listSent(subscriber) != feed.state.version;
+    return subscriber.pipeline.listSent(subscriber) != feed.heartbeat.version();
   }
 
   private Pipeline.@Nullable Plan plan(Feed feed, FeedSubscriber subscriber, boolean bulkDrained) {
     FeedSubscriber.State state = subscriber.state;
-    SignedHeartbeat beat = feed.state.beat;
+    SignedHeartbeat beat = feed.heartbeat.signed();
     long listSent = subscriber.pipeline.listSent(subscriber);
     boolean signed = feed.own || beat.signature().length > 0;
     if (state.epoch != feed.epoch()) {
@@ -207,7 +253,7 @@ final class FeedSender {
           ? bulletin(feed, listSent)
           : null;
     }
-    if (listSent != feed.state.version) {
+    if (listSent != feed.heartbeat.version()) {
       // A subscriber that has heard more than we have, by another way, waits for us.
       return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
           ? bulletin(feed, listSent)
@@ -236,11 +282,11 @@ final class FeedSender {
     boolean complete = listSent == Cursor.NONE;
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
-    ListedDeeds deeds = feed.deedsSince(listSent);
-    SignedHeartbeat beat = feed.state.beat;
+    ListedDeeds deeds = feed.deeds.since(listSent);
+    SignedHeartbeat beat = feed.heartbeat.signed();
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         List.of(),
         entries.size(),
         () -> {
@@ -279,10 +325,10 @@ final class FeedSender {
         continue;
       }
       Cursor.Spot spot = planned.getOrDefault(id, cursor.spot());
-      // Its receiver could not know that a copy is of our side of a fork.
+      // The subscriber could not know that a copy is of our side of a fork.
       boolean copyReady =
           spot.owesCopy()
-              && !feed.state.forked.contains(id)
+              && !feed.forks.hasNumber(id)
               && (Serving.copyFor(feed, zone, id, spot) != null
                   || hasEarlyPart(feed, zone, id, spot));
       if (copyReady) {
@@ -338,20 +384,20 @@ final class FeedSender {
     return write(feed, stretches, !toHeads || left > 0, false);
   }
 
-  /** All rests end together, so that those who are current go on sharing their messages. */
+  /** All rests end together, so that subscribers that are current go on sharing their messages. */
   private void rest(Pipeline pipeline) {
     if (resting.isEmpty()) {
-      context
-          .replica()
-          .loop()
-          .schedule(
-              REST_MS,
-              () -> {
-                resting.clear();
-                pump(registry.get().own());
-              });
+      Loop loop = context.replica().loop();
+      loop.schedule(
+          REST_MS,
+          () -> loop.schedule(resting.size() / MAX_ALIKE * REST_A_COMMAND_MS, this::endRests));
     }
     resting.add(pipeline);
+  }
+
+  private void endRests() {
+    resting.clear();
+    pump(registry.get().own());
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */
@@ -404,7 +450,7 @@ final class FeedSender {
     Instalment instalment = new Instalment(List.of(piece), true, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         List.of(new FeedCommand.Move(id, spot, spot.afterPiece())),
         piece.stored().length / USUAL_COMPRESSION,
         null,
@@ -435,7 +481,7 @@ final class FeedSender {
             inOrder.stream().flatMap(each -> each.steps().stream()).toList(), backlog, apart);
     return new Pipeline.Plan(
         SessionStream.QUICK,
-        feed.state.version,
+        feed.heartbeat.version(),
         moves,
         bytes,
         feed.own ? List.of(epoch, listed) : null,
@@ -513,7 +559,7 @@ final class FeedSender {
     if (!moves.isEmpty()) {
       return new Pipeline.Plan(
           SessionStream.QUICK,
-          feed.state.version,
+          feed.heartbeat.version(),
           moves,
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
@@ -532,14 +578,14 @@ final class FeedSender {
       moves.add(end(feed, large, kept, spot, proofs));
       return new Pipeline.Plan(
           SessionStream.BULK,
-          feed.state.version,
+          feed.heartbeat.version(),
           moves,
           bytes,
           () -> new FeedMessage.CopyEnds(proofs.narrow()));
     }
 
     moves.add(new FeedCommand.Move(large, spot, spot.withPart(parts.folder(), index + 1)));
-    return new Pipeline.Plan(SessionStream.BULK, feed.state.version, moves, bytes, null);
+    return new Pipeline.Plan(SessionStream.BULK, feed.heartbeat.version(), moves, bytes, null);
   }
 
   /** Whether a copy that is still being made has a stored part that is yet to be sent. */

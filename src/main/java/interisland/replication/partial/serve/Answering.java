@@ -31,13 +31,14 @@ public final class Answering {
     transport.listen(Transport.Channel.REQUEST, new Requests());
   }
 
-  /** Those that wait only for a heartbeat take turns, if they are many. */
+  /** Subscribers that wait only for a heartbeat take turns, if they are many. */
   public void lead() {
     int rounds = Math.max(1, Math.ceilDiv(subscriptions.subscribers().size(), QUIET_A_TURN));
     round = (round + 1) % rounds;
     int place = 0;
     for (NameSubscriber subscriber : subscriptions.subscribers()) {
-      if (place++ / QUIET_A_TURN == round || !subscriber.isQuiet()) {
+      if (place++ / QUIET_A_TURN == round || subscriber.mayHaveWork()) {
+        subscriber.noteRequests();
         chores.computeIfAbsent(subscriber.island, this::choresFor).forEach(LeaderTask::lead);
       }
     }
@@ -61,6 +62,7 @@ public final class Answering {
     NameRequest.Message message = NameRequest.Message.read(bytes);
     NameSubscriber subscriber = subscriptions.subscriber(from);
     message.requests().forEach(subscriber.asked::add);
+    subscriber.noteRequests();
     if (message.time() > subscriber.written.heard) {
       subscriber.written.heard = message.time();
       subscriber.written.save();

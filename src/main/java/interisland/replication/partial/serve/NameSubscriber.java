@@ -44,6 +44,7 @@ public final class NameSubscriber {
 
   private final Store store;
   private final NavigableMap<Name, Served> zones = new TreeMap<>();
+  private boolean hadRequests;
   private @Nullable Sweep sweep;
   private byte @Nullable [] leavingFrom;
 
@@ -95,7 +96,8 @@ public final class NameSubscriber {
   }
 
   /**
-   * Whether it has old watches still. They are not marked, and it is told nothing until they go.
+   * Whether the subscriber has old watches still. They are not marked, and it is told nothing until
+   * they go.
    */
   boolean isLeaving() {
     return leavingFrom != null;
@@ -116,16 +118,20 @@ public final class NameSubscriber {
     }
   }
 
-  /** Whether it has asked for nothing, and is owed no news. */
-  boolean isQuiet() {
-    return asked.isEmpty() && heldUp.isEmpty() && due.isEmpty() && !hasMarks() && sweep == null;
+  void noteRequests() {
+    hadRequests = !asked.isEmpty() || !heldUp.isEmpty();
+  }
+
+  /** A hint for the leader, which is quick enough to ask of thousands in every turn. */
+  boolean mayHaveWork() {
+    return hadRequests || !due.isEmpty() || sweep != null;
   }
 
   boolean hasMarks() {
     return marks.hasNext(swept());
   }
 
-  /** Whether it has more changes to come than a message or two will carry. */
+  /** Whether the subscriber has more changes to come than a message or two will carry. */
   boolean hasBacklog() {
     return sweep != null || marks.hasBacklog();
   }
