@@ -38,7 +38,7 @@ final class UdpWorker {
 
   static final int BATCH_SLOTS = 256;
 
-  /** While this many wait for a nearby peer, queries stay in the socket, which drops the excess. */
+  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
   static final int MAX_WAITING_BATCHES = 6;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
@@ -139,12 +139,12 @@ final class UdpWorker {
   }
 
   private boolean hasRoom() {
-    return lobby.size() < shedding.mostWaitingBatches();
+    return lobby.size() < MAX_WAITING_BATCHES;
   }
 
   private long nanosToGather(long now) {
-    return shedding.nanosToGather(
-        pace.nanosToGather(now, rounds.nanosToGather(now)), now - admittedAt);
+    long spacing = admittedAt + shedding.spacingNanos() - now;
+    return Math.max(spacing, pace.nanosToGather(now, rounds.nanosToGather(now)));
   }
 
   private void receive(long now) {
@@ -165,8 +165,6 @@ final class UdpWorker {
 
   private void finish(Taken taken, @Nullable View view, boolean behind) {
     DatagramBatch batch = taken.batch();
-    int size = batch.size();
-    long began = System.nanoTime();
     try {
       int lookups = sort(batch);
       answer(batch, view, behind && answerer.fence.mayPass() ? handOver(batch, lookups) : lookups);
@@ -175,8 +173,8 @@ final class UdpWorker {
     }
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
+    shedding.answered(waited);
     intake.sendReplies(batch);
-    shedding.answered(size, waited, System.nanoTime() - began);
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);
