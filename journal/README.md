@@ -18,6 +18,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lookup-in-java](lookup-in-java.md) | Java's share of a lookup, change by change |
 | [lookup-speed](lookup-speed.md) | the rate for each core, the fence's cost, and TCP |
 | [overload](overload.md) | staying on time near saturation |
+| [returning-in-a-draft](returning-in-a-draft.md) | where a return's time goes, and gateways killed in turn |
 | [queues-by-wait](queues-by-wait.md) | the storm of retries with slow rounds, and updates past capacity |
 | [slowest-lookups](slowest-lookups.md) | the tail of latency at 20,000 a second |
 | [search-lists](search-lists.md) | which reply to a miss is safe with a host's search list |
@@ -750,9 +751,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
 | K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | partly fixed: `retry_storm` | [notes](bugs/k61-retry-storm.md) |
-| K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | open: `gateways_fail_in_turn_in_a_drain` |  |
+| K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
-| K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | open: `gateways_fail_in_turn_in_a_drain` |  |
+| K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K65. An update goes to a gateway that has just returned, or to a follower that cannot reach the leader. It waits and is not refused: up to 23 s after a return, for the whole of a cut, and once for 44 s after a cut of 2 s. No alarm names a member that stays behind. | partly fixed |  |
 | K66. One of the two remaining members dies during `member replace` on an island of three. The island has no majority until it is back, and the order fails after 30 s. A member that dies just after answering a removal's check stops the island too. | fixed: `kill_during_member_replace_stops_island` |  |
 | K67. A zone has stopped, and a ticket asks for a confirmation in it. Confirmations in other zones of the same origin wait behind it. | fixed: `confirmation_waits_behind_another_zone` |  |
@@ -767,7 +768,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K76. A gateway starts with under 64 MiB of free disk, or while the island cannot write. It answers no lookups until there is room. | partly fixed | [notes](bugs/k76-start-on-a-full-disk.md) |
 | K77. `chown -R`, `chmod -R` or a move to another file system touches the data folders of a majority. They look like copies, and the island waits until the operator vouches for them. | documented, and breaks no promise |  |
 | K78. An island that is the origin of many names held on demand enters format 3. That zone's misses wait for about 40 s for each million names. | documented, and breaks no promise |  |
-| K79. A gateway falls behind the majority. Its misses and inbox calls wait or fail with 503, and it refuses lookups that its peer has no room for, even with no fault. If another gateway is down, updates wait for it. | open: `gateways_fail_in_turn_in_a_drain` |  |
+| K79. A gateway falls behind the majority. Its misses and inbox calls wait or fail with 503, and it refuses lookups that its peer has no room for, even with no fault. If another gateway is down, updates wait for it. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K80. A restored island's partial replica is asking for its old names again. A new miss in that zone waits until all of them have come. | open | [notes](bugs/k80-new-miss-after-a-restore.md) |
 | K81. A partial replica's origin has forked, or has lapsed and no longer keeps enough history to tell. The zone ages, and its new tickets stay pending until an operator runs `adopt`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K82. A restored island cannot hear an origin or a primary. Those zones miss, its own followed zones included, until the source is heard or an operator orders `serve-stale` or `rewind`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
@@ -777,10 +778,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K86. A wildcard changes so often that its zone is swept all the time. Late verdicts for that zone get in only one message for each seal. | fixed | [notes](bugs/k86-hot-wildcard-holds-late-verdicts.md) |
 | K87. After a one-way cut of the old leader, both survivors refused everything for 433 ms and held another election. This was seen once on an earlier build, and is not explained. | not reproduced; its promise has a test | [notes](bugs/k87-silence-after-a-one-way-cut.md) |
 | K88. An inbox call with `wait_s=30` is sometimes cut (13 of 1,500), and a poll whose client has gone keeps its place. 68 quickly cancelled lookups on one HTTP/2 connection end the other calls on it. | fixed |  |
-| K89. Local lookups miss the promised p99 of 50 ms (P5) when faults strike busy machines. All four recorded runs of this version missed it, with 2.4% to 27% of lookups late in the worst 10 s against a limit of 1%. | open: `gateways_fail_in_turn_in_a_drain` |  |
-| K90. With one gateway dead or paused, the others are silent for over the promised 50 ms. All four recorded runs missed it, with up to 224 ms. Collection pauses of 20 to 100 ms also remain. | open: `gateways_fail_in_turn_in_a_drain` |  |
+| K89. Local lookups miss the promised p99 of 50 ms (P5) when faults strike busy machines. All four recorded runs of this version missed it, with 2.4% to 27% of lookups late in the worst 10 s against a limit of 1%. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
+| K90. With one gateway dead or paused, the others are silent for over the promised 50 ms. All four recorded runs missed it, with up to 224 ms. Collection pauses of 20 to 100 ms also remain. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K91. After one fault, updates and tickets stop for longer than the promised 1 s: 1.3 s on this version, and on 0.2.0 3.2 s at a one-way cut, 5.4 s in a recorded run, and 12 s with a slow disk and a power cut. | partly fixed |  |
-| K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
+| K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
 | K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |

@@ -68,7 +68,7 @@ The first second is the JVM, the config's parser, TLS and linking native calls, 
 
 ## Results
 
-**The test has not passed.** Its generator fell behind in every run of the new code, so none has a verdict, and each had windows far over the limit of 1%. No other rule of the record was broken in any.
+**The test did not pass on these builds;** [later ones](returning-in-a-draft.md#gateways-killed-in-turn) did. Its generator fell behind in every run of the new code, so none has a verdict, and each had windows far over the limit of 1%. No other rule of the record was broken in any.
 
 | build | machine | seconds | late in the worst 10 s, % | windows over 1%, without the first |
 |---|---|---|---|---|

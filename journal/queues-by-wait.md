@@ -56,3 +56,20 @@ The later build has other changes too, and the refusals and the thread's priorit
 ![Updates on time against the offered rate](update-load.png)
 
 The cost is that a cold gateway refuses a few updates at rates that it could have served late.
+
+## A second try at the storm, which also lost
+
+On an idle machine, with a generator that kept up, 7845424e had 0.0, 1.4 and 5.7% late. So the fault is ours, and not the machine's.
+
+816aac60 keyed every change on the shortest recent wait, so that nothing changes on a LAN. On a long path a worker gathered queries for under 2 ms, kept as many batches at the fence as it can answer in one round trip,
+and dropped nothing until 768 queries stood in its socket. In the model it was at least as good in every case, and hiccups of 10 ms went from 93.7% on time to 100.
+On real processes the median fell from 17.4 ms to 15.1 in calm seconds, but **4.5 and 6.1% were late**, in two runs at once on another idle machine. It was taken out.
+
+| also tried in the model | result |
+|---|---|
+| one more batch for each ms of the path, in overload too | 38 to 49% on time with rounds of 8 and 10 ms |
+| never dropping 20 ms after a drop, so that no lookup loses both tries | no gain, and 80% in two cases that had passed |
+| a least age of 8 ms | 55 to 90% |
+
+The model is too kind. It charges 3.7 or 6.7 µs for a query, and the script's worker took 9 µs on a busy machine. At that cost it cannot answer 70,000 lookups and their retries, however many batches it has.
+With 8.7 µs and random hiccups, every rule that we tried left 3% or more late in the model too. So the next try needs a cheaper way to deal with a repeated query, and not another pace.

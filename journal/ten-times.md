@@ -76,3 +76,35 @@ The simulation cannot show this fault, since applying takes no time there.
 
 - Requests and replies each take about 40 bytes of link a name, as [names cross uncompressed](tickets.md#answering).
 - A returning node fetches the whole checkpoint, though it already has the same file of 1.4 GB.
+
+## The whole day on one machine
+
+`bench/ten-times-day --seed 41 --link-rate 4e6 --load-only` ran once at full size, on 2f267f0e with the ration of 2070ce4a. The link had twice the usual rate, so that the run took twelve minutes.
+One process would need about half an hour to write the workload, so it is now ten slices. The first scenario had a second of light both ways, which answered tickets in the drain; the way back now has Mars's delay.
+
+| | 9793e0a, separate machines | target | measured |
+|---|---|---|---|
+| 200,000 lookups a second | collapsed | passes | **no verdict:** 3.2% late in the worst 10 s, and the generator fell behind |
+| a killed gateway answers from its own table, s | 16 | 5 | 4.8 |
+| an empty disk, s | 91 | 1.6, which is 1.5 times a local copy of the zones | **12.3** |
+| disk for an edit, bytes | 950 to 1,360 | 277 | **508** |
+| peak MiB | 2,600 to 3,000 | 2,200 | **2,750 to 2,900** |
+
+No answer was wrong and no serial older. The host withheld 573 s of CPU. The twelve worst seconds all came over a minute after the disk was emptied, and none in the kill, the return or the refill. A survivor used 1.45 of its four cores.
+Tickets were checked only at a tenth and at twice the customer's size. Since the day has not passed, it was not taken to separate machines.
+
+The empty disk waited 2.5 s for the leader's checkpoint, copied it with all its history for 6.9 s, and loaded and redid for 2.0 s.
+A return's time depends on how old the last checkpoint is, and this is one sample. Checkpoints come after at most 333 MB of effects, whatever the zones' size. Rarer ones would meet the target for the disk and miss that for the return, so we left them.
+
+### Memory
+
+One table of 20 million names, 1,356 MiB, took 9.8 million changes and two saves. The three designs ran side by side, three times.
+
+| | peak MiB | between saves, first run | the writer's CPU, s |
+|---|---|---|---|
+| before | 2,215, 2,172, 2,142 | 1,960 to 2,220 | 24.2, 22.6, 22.1 |
+| at most 64 MiB of retired blocks, and not an eighth of the table | 2,141, 2,074, 2,206 | | 23.6, 21.2, 23.4 |
+| and half the room in a table this large (88ff41b0) | 2,136, 2,118, 2,131 | 1,840 to 2,110 | 24.7, 22.2, 24.0 |
+
+So the usual size fell by up to 200 MiB, and the peak hardly at all: with less room more shards are replaced while a save holds the old ones. It was not measured on whole gateways.
+About 300 MiB are gaps between blocks, inside huge pages. Letting a shard take any gap that is nearly large enough (a5238ddf) saved none of that.
