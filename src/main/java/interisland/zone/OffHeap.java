@@ -95,7 +95,11 @@ final class OffHeap {
    */
   static synchronized void retire(long bytes) {
     retiredBytes += bytes;
-    long allowance = Math.clamp((allocatedBytes - retiredBytes) / 8, MIN_RETIRED_ALLOWANCE_BYTES, MAX_RETIRED_ALLOWANCE_BYTES);
+    long allowance =
+        Math.clamp(
+            (allocatedBytes - retiredBytes) / 8,
+            MIN_RETIRED_ALLOWANCE_BYTES,
+            MAX_RETIRED_ALLOWANCE_BYTES);
     if (retiredBytes - leastRetiredSinceCollection > allowance) {
       collectSoon();
     }
