@@ -5,7 +5,7 @@
 With [tickets in pages](tickets-in-pages.md), issuing still cost each gateway 55 µs, and answering about 100 µs and 1,000 bytes. The targets were 25 µs for each, and 400 bytes.
 Ten million open tickets took a gateway to 782 MiB for no known reason, and adding a zone then cost 6 s of the state loop.
 
-**All three targets are still missed.** Answering costs about a third less. The memory and the zone's cost are mended.
+**All three targets are still missed.** Issuing costs a tenth to a fifth less, and answering about a third less. The memory and the zone's cost are mended.
 
 ## What the profiles showed
 
@@ -62,6 +62,24 @@ The old build fell behind in two runs of three. In the one where it kept up, iss
 
 The two large runs were side by side. Ten million cost 1.13 times the CPU of one million, within the target of 1.3, but **1.43 times the bytes**. Compaction grows from 1.8 µs to 7.7.
 A lone gateway writes each checkpoint twice. Three gateways were not run at ten million.
+
+## Issuing on an idle machine
+
+`7845424e` against `3a404106`, in turn on an idle 32-core guest, with four labs side by side and seed 9311. The later build also has work on the lookup path. The generator kept up, and every ticket that was shown was stored.
+A miss's cost is that of the threads that carry misses. No backlog drained in these runs, so they are not a whole worst day.
+
+| `bench/misses` | before | after |
+|---|---|---|
+| 4,500 misses a second: µs, all three up | 56, 54, 52 | 45, 49, 48 |
+| µs, the leader dead | 50, 49, 45 | 43, 38, 35 |
+| late misses in the first 15 s | 10,811, 8,653, 8,010 | 4,752, 4,274, 2,958 |
+| 3,000 beside 240,000 lookups: µs, all three up | 94, 88, 77 | 72, 74, 71 |
+| µs, the leader dead | 65, 61, 57 | 51, 59, 54 |
+| p99 in the worst 10 s, all three up, ms | 31, 29, 25 | 22, 23, 22 |
+| the same, the leader dead | 49, 45, 41 | 39, 42, 40 |
+| late misses in the first 15 s | 16,155, 17,598, 11,015 | 8,139, 8,748, 6,223 |
+
+Beside the lookups and with the leader dead, the gain is no larger than the spread between runs. `peer-in`, which does most of each round, is over half of what is left. Gateways that have just started are still late for a second or more.
 
 ## Why ten million tickets took memory
 

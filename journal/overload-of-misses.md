@@ -21,3 +21,23 @@ At least 2,048 may always wait. A quiet gateway has no rate to go by, and one re
 Three runs of a later build, beside four other labs, gave 87%, 81% and 121% of capacities of 16,668, 21,286 and 16,599. The last shows that the script can measure the capacity too low, so the target is met narrowly at best.
 
 The rest of the core goes to the refusals, each of which must still be received, looked up and answered. So the cheaper a ticket gets, the lower this share is.
+
+## With cheaper tickets
+
+That came true once [tickets were cheaper](life-of-a-miss.md). **The target is not met reliably.** These are `7845424e` and `3a404106` in turn, on an idle guest with three other labs.
+
+| | before | after |
+|---|---|---|
+| `bench/miss-load`: capacity, a second | 12,891, 17,579, 15,537 | 33,338, 23,829, 28,139 |
+| on time at twice that, a second | 18,669, 18,413, 18,260 | 28,932, **16,611**, 21,389 |
+| in % of the capacity | 145, 105, 118 | 87, **70, 76** |
+| `overload_makes_every_ticket_late`: capacity | 19,836, 74,658, 23,568 | 27,654, 17,967, 39,617 |
+| on time, in % of that | 67, 0, 97 | 102, 161, **48** |
+
+![Tickets on time against the misses offered](miss-load.png)
+
+A share above 100% means that the capacity was measured too low, probably while the compiler still had part of the core.
+The script can also measure it too high. It asks from one address and counts every reply, and past 32,000 a second that address is refused as a flood. Both runs that failed it had such a capacity.
+
+In a profile, a ticket took 30 µs and a refusal 5.5, nearly all of that in the kernel. At twice the capacity, the share is then (30 − 11) / (30 − 5.5), or 78%.
+Leaving the excess unanswered would give about 95%, by the same arithmetic. We did not build that: a fifth more tickets would cost every other host a timeout, in place of a prompt refusal with its reason.
