@@ -31,4 +31,4 @@ The rest of `replication.feed` was not split into publishing, subscribing and mo
 ## How it was checked
 
 Seeds 1 to 136 of the simulation ran on the commit before and the commit after. A planted copy of `Cbor` added up the CRC-32C of every feed row that was written.
-The totals were equal, and so was the sum over 159,477 rows. Seeds 71 and 98 failed, with the same messages, on both commits.
+The totals were equal, and so was the sum over 159,477 rows. Seeds 71 and 98 failed, with the same messages, on both commits. Both have been mended since.
