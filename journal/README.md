@@ -768,7 +768,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K76. A gateway starts with under 64 MiB of free disk, or while the island cannot write. It answers no lookups until there is room. | partly fixed | [notes](bugs/k76-start-on-a-full-disk.md) |
 | K77. `chown -R`, `chmod -R` or a move to another file system touches the data folders of a majority. They look like copies, and the island waits until the operator vouches for them. | documented, and breaks no promise |  |
 | K78. An island that is the origin of many names held on demand enters format 3. That zone's misses wait for about 40 s for each million names. | documented, and breaks no promise |  |
-| K79. A gateway falls behind the majority. Its misses and inbox calls wait or fail with 503, and it refuses lookups that its peer has no room for, even with no fault. If another gateway is down, updates wait for it. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
+| K79. A gateway falls behind the majority. Its misses and inbox calls wait or fail with 503, and it refuses lookups that its peer has no room for, even with no fault. If another gateway is down, updates wait for it. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K80. A restored island's partial replica is asking for its old names again. A new miss in that zone waits until all of them have come. | open | [notes](bugs/k80-new-miss-after-a-restore.md) |
 | K81. A partial replica's origin has forked, or has lapsed and no longer keeps enough history to tell. The zone ages, and its new tickets stay pending until an operator runs `adopt`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K82. A restored island cannot hear an origin or a primary. Those zones miss, its own followed zones included, until the source is heard or an operator orders `serve-stale` or `rewind`. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
@@ -779,9 +779,9 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K87. After a one-way cut of the old leader, both survivors refused everything for 433 ms and held another election. This was seen once on an earlier build, and is not explained. | not reproduced; its promise has a test | [notes](bugs/k87-silence-after-a-one-way-cut.md) |
 | K88. An inbox call with `wait_s=30` is sometimes cut (13 of 1,500), and a poll whose client has gone keeps its place. 68 quickly cancelled lookups on one HTTP/2 connection end the other calls on it. | fixed |  |
 | K89. Local lookups miss the promised p99 of 50 ms (P5) when faults strike busy machines. All four recorded runs of this version missed it, with 2.4% to 27% of lookups late in the worst 10 s against a limit of 1%. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
-| K90. With one gateway dead or paused, the others are silent for over the promised 50 ms. All four recorded runs missed it, with up to 224 ms. Collection pauses of 20 to 100 ms also remain. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
+| K90. With one gateway dead or paused, the others are silent for over the promised 50 ms. All four recorded runs missed it, with up to 224 ms. Collection pauses of 20 to 100 ms also remain. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K91. After one fault, updates and tickets stop for longer than the promised 1 s: 1.3 s on this version, and on 0.2.0 3.2 s at a one-way cut, 5.4 s in a recorded run, and 12 s with a slow disk and a power cut. | partly fixed |  |
-| K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
+| K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
 | K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |

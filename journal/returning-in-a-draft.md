@@ -75,4 +75,5 @@ These are the workload and seed of `gateways_fail_in_turn_in_a_drain`, two or th
 | 1c5bc719 | 300 | no verdict: 81, 86, 86 | 2.3, 2.3, 2.4 |
 
 In the last row the host withheld 395 s of CPU, and the generators fell behind. All three were late in nearly the same windows, in which a start took up to 11 s. 55 of their 87 windows were within the limit.
-So the script has passed on 2f267f0e, but **not for five minutes, and not with 7607e441**, whose effect on it is unknown.
+So the script has passed on 2f267f0e, but **not for five minutes, and no later build has a verdict**.
+On a busy machine, two runs of 70 s on 8b96140c had 0.10 and 0.02% late, and views after a median of 3.3 and 3.7 s. Their generator sent 0.3% of the lookups late, where 0.1% is allowed.
