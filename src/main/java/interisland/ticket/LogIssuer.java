@@ -56,7 +56,14 @@ final class LogIssuer {
     turns.add(miss.host(), miss);
     if (replica.log().diskNearlyFull()) {
       loop.schedule(FULL_DISK_PATIENCE_MS, () -> miss.result().completeExceptionally(diskFull()));
+    } else if (replica.log().isStopped()) {
+      loop.schedule(FULL_DISK_PATIENCE_MS, () -> miss.result().completeExceptionally(stopped()));
     }
+  }
+
+  private static Refusal stopped() {
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE, "no tickets: the gateway's disk has stopped it; try again");
   }
 
   private static Refusal diskFull() {

@@ -46,6 +46,35 @@ class KnownBugsTest {
   /** On an island that awaits `resume`, even its own names are misses. */
   @Test
   void aGatewayThatItsDiskHasStoppedRefusesAMissAtOnce() {
+    stopMarsByAFullDisk();
+    var ticket = missAtMars("www");
+    boolean atOnce = world.runUntil(ticket::isDone, Availability.DEADLINE_MS);
+
+    world.run(1100);
+    assertThat(ticket.exceptionNow()).hasMessageContaining("disk is nearly full");
+    assertThat(atOnce).isTrue();
+  }
+
+  /** It tries its disk again only every two seconds. */
+  @Test
+  void soDoesOneThatHasRoomAgainAndHasYetToStart() {
+    stopMarsByAFullDisk();
+    var cluster = gateway("mars").cluster();
+    machine("mars").disk.setFreeBytes(1L << 40);
+    assertThat(world.runUntil(() -> !cluster.status().diskNearlyFull(), 1000)).isTrue();
+    assertThat(cluster.status().condition()).isEqualTo(Condition.STOPPED);
+
+    var refused = missAtMars("www");
+    assertThat(world.runUntil(refused::isDone, Availability.DEADLINE_MS)).isTrue();
+    assertThat(refused.exceptionNow()).hasMessageContaining("disk has stopped");
+
+    world.run(5000);
+    var ticket = missAtMars("www");
+    world.run(Availability.DEADLINE_MS);
+    assertThat(ticket.state()).isEqualTo(Future.State.SUCCESS);
+  }
+
+  private void stopMarsByAFullDisk() {
     world = new World(linked(island("earth", 1), island("mars", 1)), 1).start();
     machine("mars").disk.setFreeBytes(0);
     for (int i = 0; i < 20; i++) {
@@ -53,13 +82,6 @@ class KnownBugsTest {
       world.run(50);
     }
     assertThat(gateway("mars").cluster().status().condition()).isEqualTo(Condition.STOPPED);
-
-    var ticket = missAtMars("www");
-    boolean atOnce = world.runUntil(ticket::isDone, Availability.DEADLINE_MS);
-
-    world.run(1100);
-    assertThat(ticket.exceptionNow()).hasMessageContaining("disk is nearly full");
-    assertThat(atOnce).isTrue();
   }
 
   private Future<?> missAtMars(String host) {

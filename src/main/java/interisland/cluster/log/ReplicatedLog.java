@@ -50,6 +50,11 @@ public interface ReplicatedLog {
     return false;
   }
 
+  /** Whether this node takes no part in the log until its disk works again. */
+  default boolean isStopped() {
+    return false;
+  }
+
   /** Whether this node or the leader is too short of disk to take on more from clients. */
   boolean diskNearlyFull();
 }

@@ -232,6 +232,12 @@ public final class ClusterNode implements ReplicatedLog {
     return part != null && part.diskNearlyFull();
   }
 
+  @Override
+  public boolean isStopped() {
+    Participant part = participant;
+    return part != null && part.condition() == Condition.STOPPED;
+  }
+
   public ClusterStatus status() {
     return started().status();
   }
