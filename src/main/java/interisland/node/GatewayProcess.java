@@ -111,6 +111,10 @@ public final class GatewayProcess {
     gateway.heldMisses().waitFor(own.waitForReply());
     CollectorThreads.hastenQuickCompiler();
     fencePort.start(gateway.fence());
+    var neighbours =
+        new NeighbourAddresses(
+            gateway.island().directory().addresses(), config.neighbours(), wire::use);
+    wire.refreshAddressesWith(neighbours::poll);
     gateway.start();
     Thread.ofPlatform().name("question").daemon().start(() -> settle(question, config));
     var _ =
@@ -144,11 +148,6 @@ public final class GatewayProcess {
           Addresses.format(own.http()));
       CollectorThreads.hasten();
       BacklogWarmUp.start(gateway);
-      NeighbourAddresses neighbours =
-          new NeighbourAddresses(
-              gateway.island().directory().addresses(),
-              config.neighbours(),
-              all -> linkLoop.execute(() -> wire.use(all)));
       ConfigWatch watch =
           new ConfigWatch(
               config,
@@ -162,7 +161,7 @@ public final class GatewayProcess {
                 wire.capSpare(next.spareShare());
                 settings.use(next);
                 tcp.use(next.tcp().neighbours());
-                neighbours.use(next.neighbours());
+                linkLoop.execute(() -> neighbours.use(next.neighbours()));
                 gateway.heldMisses().waitFor(changed.waitForReply());
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
@@ -171,7 +170,7 @@ public final class GatewayProcess {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
-        neighbours.poll();
+        linkLoop.execute(neighbours::poll);
         health.poll();
       }
     } catch (InterruptedException _) {

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Keeps the link's socket told of the directory's addresses and the config's, which go first. */
+/**
+ * Keeps the link's socket told of the directory's addresses and the config's, which go first. The
+ * link loop owns it.
+ */
 final class NeighbourAddresses {
   private final AddressBook book;
   private final Consumer<Map<String, List<InetSocketAddress>>> user;

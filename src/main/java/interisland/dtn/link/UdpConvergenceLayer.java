@@ -54,6 +54,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
   private volatile double spareShare = 1;
+  private volatile Runnable refresh = () -> {};
 
   UdpConvergenceLayer(
       DatagramChannel channel, Map<String, List<InetSocketAddress>> neighbours, Alarms alarms) {
@@ -85,7 +86,20 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   public void use(Map<String, List<InetSocketAddress>> addresses) {
     chosen.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
     unlisted.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
+    for (String party : List.copyOf(failing)) {
+      if (!listed(party).equals(addresses.getOrDefault(party, List.of()))) {
+        clearAlarm(party);
+      }
+    }
     neighbours = addresses;
+  }
+
+  /**
+   * Takes what to run, on the link's loop, before a party is said to have no address. It may call
+   * {@link #use}. Any thread may call.
+   */
+  public void refreshAddressesWith(Runnable task) {
+    refresh = task;
   }
 
   /** Any thread may call. */
@@ -123,6 +137,9 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private void sendInTurn(
       String party, int turn, byte[] datagram, boolean answer, BooleanSupplier paid) {
     if (addresses(party).isEmpty()) {
+      refresh.run();
+    }
+    if (addresses(party).isEmpty()) {
       fail(party, "this node's config has no address for it under [neighbours]");
       return;
     }
@@ -150,9 +167,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private void send(String party, InetSocketAddress address, byte[] datagram) {
     try {
       channel.send(ByteBuffer.wrap(datagram), address);
-      if (failing.remove(party)) {
-        alarms.clear(AlarmKind.CANNOT_SEND, party);
-      }
+      clearAlarm(party);
     } catch (IOException | UnsupportedAddressTypeException e) {
       fail(party, "sending to " + address + " fails: " + e);
     }
@@ -188,6 +203,12 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private void fail(String party, String cause) {
     if (channel.isOpen() && failing.add(party)) {
       alarms.raise(AlarmKind.CANNOT_SEND, party, cause);
+    }
+  }
+
+  private void clearAlarm(String party) {
+    if (failing.remove(party)) {
+      alarms.clear(AlarmKind.CANNOT_SEND, party);
     }
   }
 

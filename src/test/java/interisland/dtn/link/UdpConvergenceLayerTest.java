@@ -128,6 +128,34 @@ class UdpConvergenceLayerTest {
     assertThat(alarms.active()).singleElement().matches(alarm -> alarm.subject().equals("mars"));
   }
 
+  @Test
+  void aSiteThatWasJustAddedGetsItsFirstPacketWithNoAlarm() throws IOException {
+    Alarms alarms = new Alarms();
+    try (var site = new DatagramSocket(ANY_PORT);
+        var wire = UdpConvergenceLayer.open(ANY_PORT, Map.of(), alarms)) {
+      wire.refreshAddressesWith(() -> wire.use(Map.of("shop", List.of(address(site)))));
+      wire.send("shop", new byte[] {1});
+      assertThat(alarms.active()).isEmpty();
+      assertThat(receive(site).getData()).containsExactly(1);
+    }
+  }
+
+  @Test
+  void anAlarmGoesWithTheAddressesThatCausedIt() throws IOException {
+    Alarms alarms = new Alarms();
+    var neighbours =
+        Map.of("shop", List.of(new InetSocketAddress(InetAddress.ofLiteral("::1"), 9)));
+    try (var wire =
+        new UdpConvergenceLayer(
+            DatagramChannel.open(StandardProtocolFamily.INET), neighbours, alarms)) {
+      wire.send("shop", new byte[1]);
+      wire.send("mars", new byte[1]);
+      assertThat(alarms.active()).hasSize(2);
+      wire.use(Map.of());
+    }
+    assertThat(alarms.active()).map(Alarms.Alarm::subject).containsExactly("mars");
+  }
+
   private static InetSocketAddress address(DatagramSocket socket) {
     return new InetSocketAddress(socket.getLocalAddress(), socket.getLocalPort());
   }
