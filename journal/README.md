@@ -608,6 +608,15 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
+| `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `uncovered-replica-repeats-a-serial` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `relays-cap-keeps-nothing-for-misses` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `expected-at-ignores-a-cap` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `routes-ignore-a-cap` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `recorded-bundle-takes-a-session` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `stopped-gateway-refuses-late` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |

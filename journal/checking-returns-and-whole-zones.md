@@ -78,5 +78,5 @@ The stricter count passed all 420 capped seeds that were run: those of 0 to 749,
 A planted sender that forgets its day at each restart failed 25 of 60 seeds, under the looser count too.
 
 With the caps never lifted, and 20 quiet days, 18 of 60 seeds did not converge in the usual time. In 14 a zone was not fresh, which thin heartbeats explain.
-Two ended under `stream-gap` (930167, 930543), one under `link-capped` (930593), and in one a miss still waited (930367). These four were not traced.
+Two ended under `stream-gap` (930167, 930543), one under `link-capped` (930593), and in one a miss still waited (930367). [None of these four is a stall](bugs/caps-steps-and-stopped-gateways.md#caps-that-are-never-lifted).
 Only `CappedLinkTest` shows that misses are answered while a cap binds.

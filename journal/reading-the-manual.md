@@ -34,5 +34,5 @@ offering a suffix, giving up an authority, `site add`, and a spread lab on one h
 ## What the product did otherwise
 
 - `site add` can raise `cannot-send` at headquarters, saying that the config has no address for the site, though the guide says that none is needed. It did in two of three tries.
-  Once it cleared within a second. The other time, `site remove` followed at once, and the alarm still stood about 45 s later.
+  Once it cleared within a second. The other time, `site remove` followed at once, and the alarm still stood about 45 s later. It [is mended](bugs/caps-steps-and-stopped-gateways.md#a-false-cannot-send).
 - On a lone gateway with an empty folder, `untrusted-folder` advises `vouch` or `salvage`. The cure there is `restore`, which it does not name.

@@ -5,6 +5,7 @@ import static interisland.simulation.World.HOUR;
 import static interisland.simulation.World.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
@@ -13,11 +14,13 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
+import interisland.ticket.TicketIssuer;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,20 +53,7 @@ class CappedLinkTest {
   void changesWaitUnderAnAlarmWhileMissesPassAndRestartsGainNothing() {
     open();
     run(DAY + HOUR);
-    var random = new SplittableRandom(1);
-    var records =
-        IntStream.range(0, 200)
-            .mapToObj(
-                number -> {
-                  byte[] noise = new byte[100];
-                  random.nextBytes(noise);
-                  return RecordText.parse(
-                      "k%d.shore. 300 IN TXT %s"
-                          .formatted(number, HexFormat.of().formatHex(noise)));
-                })
-            .toList();
-    var updater = machine("shore").gateway().updater();
-    world.await(updater.apply(List.of(new Transaction(Name.of("shore."), List.of(), records))));
+    addMoreThanADayCarries();
     run(HOUR);
     assertThat(alarms()).anyMatch(alarm -> alarm.contains("holds back changes"));
     for (int host = 0; host < 4; host++) {
@@ -84,14 +74,7 @@ class CappedLinkTest {
     open();
     miss(0);
     run(DAY + HOUR);
-    var updater = machine("shore").gateway().updater();
-    List<Rr> last = List.of();
-    for (int version = 0; version < 100; version++) {
-      List<Rr> next = List.of(RecordText.parse("host0.far.shore. 300 IN A 10.1.0." + version));
-      world.await(updater.apply(List.of(new Transaction(Name.of("far.shore."), last, next))));
-      last = next;
-      run(MINUTE);
-    }
+    changeTheHeldNameEachMinute();
     assertThat(alarms()).anyMatch(alarm -> alarm.contains("link-capped"));
     for (int host = 1; host <= 4; host++) {
       miss(host);
@@ -100,21 +83,137 @@ class CappedLinkTest {
     assertThat(alarms()).isEmpty();
   }
 
-  private void open() {
-    var follow = List.of(ZonePattern.of("shore."));
-    var shore = List.of(zone("shore.", ""), zone("far.shore.", "*.@ 300 IN A 10.0.0.1\n"));
+  @Test
+  void aLossWhoseRepairTheCapHoldsBackIsMadeGoodOnTheNextDays() {
+    open();
+    run(DAY + HOUR);
+    var down = world.space.direction("shore", "ship");
+    int[] large = {0};
+    down.ignored = datagram -> datagram.length > 1000 && large[0]++ < 3;
+    addMoreThanADayCarries();
+    run(2 * HOUR);
+    assertThat(alarms())
+        .anyMatch(alarm -> alarm.contains("link-capped"))
+        .anyMatch(alarm -> alarm.contains("stream-gap"));
+    miss(0);
+
+    run(4 * DAY);
+    assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("relays-cap-keeps-nothing-for-misses")
+  void theShareForMissesIsKeptBehindARelayToo() {
+    spendARelaysCap();
+    var _ = ticket(1);
+    run(10 * MINUTE);
+    Answer.Status soon = lookUp(host(1), Type.A);
+
+    for (int day = 0; lookUp(host(1), Type.A) != Answer.Status.OK; day++) {
+      assertThat(day).isLessThan(10);
+      world.skip(DAY + HOUR);
+      run(10 * MINUTE);
+    }
+    assertThat(soon).as("relays-cap-keeps-nothing-for-misses").isEqualTo(Answer.Status.OK);
+  }
+
+  @Test
+  @KnownBug("expected-at-ignores-a-cap")
+  void aTicketThatMustWaitForTheCapIsNotExpectedAtOnce() {
+    open();
+    int host = 0;
+    OptionalLong expectedAt;
+    do {
+      expectedAt = ticket(++host).expectedAt().at();
+      run(2 * MINUTE);
+    } while (lookUp(host(host), Type.A) == Answer.Status.OK);
+    run(HOUR);
+
+    assertThat(lookUp(host(host), Type.A)).isEqualTo(Answer.Status.MISS);
+    assertThat(expectedAt.orElse(Long.MAX_VALUE))
+        .as("expected-at-ignores-a-cap")
+        .isGreaterThan(world.now());
+  }
+
+  @Test
+  @KnownBug("routes-ignore-a-cap")
+  void changesThatACapHoldsBackTakeASlowerWayThatHasNone() {
     Blueprint blueprint =
-        new Blueprint()
-            .speed(SPEED)
-            .island(
-                new Blueprint.Island(
-                    "shore", 1, List.of(Name.of("shore.")), shore, List.of(), true))
-            .island(
-                new Blueprint.Island(
-                    "ship", 1, List.of(Name.of("ship.")), List.of(zone("ship.", "")), follow, true))
-            .link("shore", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE)
+        direct()
+            .relay("buoy")
+            .link("shore", "buoy", Hours.ALWAYS, 64_000, 2000, Noise.NONE)
+            .link("buoy", "ship", Hours.ALWAYS, 64_000, 2000, Noise.NONE);
+    world = new World(blueprint, 1).start();
+    run(HOUR);
+    addMoreThanADayCarries();
+    run(2 * HOUR);
+    Answer.Status soon = lookUp(Name.of("k199.shore."), Type.TXT);
+
+    run(4 * DAY);
+    assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
+    assertThat(soon).as("routes-ignore-a-cap").isEqualTo(Answer.Status.OK);
+  }
+
+  private void spendARelaysCap() {
+    Blueprint blueprint =
+        islands()
+            .relay("buoy")
+            .link("shore", "buoy", Hours.ALWAYS, 64_000, 400, Noise.NONE)
+            .link("buoy", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE)
             .capped(CAP);
     world = new World(blueprint, 1).start();
+    miss(0);
+    run(DAY + HOUR);
+    changeTheHeldNameEachMinute();
+  }
+
+  private void addMoreThanADayCarries() {
+    var random = new SplittableRandom(1);
+    var records =
+        IntStream.range(0, 200)
+            .mapToObj(
+                number -> {
+                  byte[] noise = new byte[100];
+                  random.nextBytes(noise);
+                  return RecordText.parse(
+                      "k%d.shore. 300 IN TXT %s"
+                          .formatted(number, HexFormat.of().formatHex(noise)));
+                })
+            .toList();
+    var updater = machine("shore").gateway().updater();
+    world.await(updater.apply(List.of(new Transaction(Name.of("shore."), List.of(), records))));
+  }
+
+  private void changeTheHeldNameEachMinute() {
+    var updater = machine("shore").gateway().updater();
+    List<Rr> last = List.of();
+    for (int version = 0; version < 100; version++) {
+      List<Rr> next = List.of(RecordText.parse("host0.far.shore. 300 IN A 10.1.0." + version));
+      world.await(updater.apply(List.of(new Transaction(Name.of("far.shore."), last, next))));
+      last = next;
+      run(MINUTE);
+    }
+  }
+
+  private void open() {
+    world = new World(direct(), 1).start();
+  }
+
+  private static Blueprint direct() {
+    return islands().link("shore", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE).capped(CAP);
+  }
+
+  private static Blueprint islands() {
+    var follow = List.of(ZonePattern.of("shore."));
+    var shore = List.of(zone("shore.", ""), zone("far.shore.", "*.@ 300 IN A 10.0.0.1\n"));
+    return new Blueprint()
+        .speed(SPEED)
+        .island(
+            new Blueprint.Island("shore", 1, List.of(Name.of("shore.")), shore, List.of(), true))
+        .island(
+            new Blueprint.Island(
+                "ship", 1, List.of(Name.of("ship.")), List.of(zone("ship.", "")), follow, true));
   }
 
   private static OwnZone zone(String apex, String more) {
@@ -123,11 +222,18 @@ class CappedLinkTest {
   }
 
   private void miss(int host) {
-    Name name = Name.of("host" + host + ".far.shore.");
-    var desk = machine("ship").gateway().desk();
-    world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), name, Type.A, false));
+    var _ = ticket(host);
     run(2 * MINUTE);
-    assertThat(lookUp(name, Type.A)).isEqualTo(Answer.Status.OK);
+    assertThat(lookUp(host(host), Type.A)).isEqualTo(Answer.Status.OK);
+  }
+
+  private TicketIssuer.Pending ticket(int host) {
+    var desk = machine("ship").gateway().desk();
+    return world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), host(host), Type.A, false));
+  }
+
+  private static Name host(int number) {
+    return Name.of("host" + number + ".far.shore.");
   }
 
   private Answer.Status lookUp(Name name, int type) {

@@ -117,6 +117,23 @@ class LocalZoneTest {
     assertThat(alarms()).isEmpty();
   }
 
+  /** A secondary goes by the serial alone, so it would keep the local records. */
+  @Test
+  @KnownBug("uncovered-replica-repeats-a-serial")
+  void anUncoveredReplicaIsNotShownAtTheLocalZonesSerial() {
+    order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    addLocal("shop", LAN, "mine");
+    update("hq", LAN, "hq", "a");
+    assertThat(ask("shop", LAN)).isEqualTo("mine at 2");
+
+    order("shop", new OwnZoneCommand.Remove(LAN));
+    String uncovered = ask("shop", LAN);
+
+    update("hq", LAN, "a", "b");
+    assertThat(ask("shop", LAN)).startsWith("b at");
+    assertThat(uncovered).as("uncovered-replica-repeats-a-serial").isNotEqualTo("a at 2");
+  }
+
   @Test
   void aZoneThatIsListedLaterStaysCovered() {
     Name late = Name.of("late.hq.");

@@ -7,6 +7,7 @@ import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
@@ -170,6 +171,25 @@ class SilentHubTest {
     add("first");
     runHours(2);
     assertThat(sequence("outpost")).as("daily-gap-of-a-hub").isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug("clock-step-leaves-a-hub")
+  void aStepOfTheClocksIsNotTakenForAHubsSilence() {
+    runHours(1);
+    world.space.direction("outpost", "hub").down = true;
+    add("first");
+    var transport = island("outpost").transport();
+    assertThat(
+            world.runUntil(
+                () -> transport.unacknowledgedSince("hub", Channel.CONTROL).isPresent(), 10_000))
+        .isTrue();
+    runHours(0.1);
+    assertThat(upstream()).isEqualTo("hub");
+
+    world.skip(World.HOUR);
+    runHours(0.2);
+    assertThat(upstream()).as("clock-step-leaves-a-hub").isEqualTo("hub");
   }
 
   private void startWithDailyGaps() {

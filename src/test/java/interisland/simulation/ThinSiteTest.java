@@ -5,22 +5,26 @@ import static interisland.simulation.WorldTest.first;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.node.config.Scenario.Noise;
 import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.file.RecordText;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.xbill.DNS.Type;
 
-/** A site on a thin link is cut off while its zone takes an edit each second. */
+/** A site on a thin link must get its changes. */
 class ThinSiteTest {
   private static final Name EARTH = Name.of("earth.");
 
   private World world;
   private int edits;
 
+  /** It is cut off while its zone takes an edit each second. */
   @ParameterizedTest
   @CsvSource({
     "2400, 400, 8",
@@ -49,6 +53,31 @@ class ThinSiteTest {
 
     assertThat(world.runUntil(this::isCurrent, World.HOUR)).isTrue();
     assertThat(world.now() - back).isLessThan((rate > 2400 ? 30 : 60) * SECOND);
+  }
+
+  /** Replies leave every second packet to the changes behind them, but requests leave none. */
+  @Test
+  @KnownBug("requests-starve-a-thin-site")
+  void itGetsAChangeWhileOtherSitesFillItsLinkWithRequests() {
+    Fleet fleet = new Fleet(5, 10, 1);
+    Site thin = fleet.sites.getLast();
+    assertThat(fleet.bitsPerSecond(thin)).isEqualTo(2400);
+    fleet.world.run(90 * SECOND);
+    for (int second = 0; second < 80; second++) {
+      Name name = Name.of("n" + second + "." + Fleet.apex(thin.name()));
+      for (Site other : fleet.sites.subList(0, 4)) {
+        var desk = Fleet.gateway(other).gateway().desk();
+        fleet.world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), name, Type.A, false));
+      }
+      if (second == 20) {
+        fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+      }
+      fleet.world.run(SECOND);
+    }
+    boolean withinAMinute = fleet.isCurrent(thin);
+
+    assertThat(fleet.world.runUntil(() -> fleet.isCurrent(thin), World.HOUR)).isTrue();
+    assertThat(withinAMinute).as("requests-starve-a-thin-site").isTrue();
   }
 
   private void edit() {

@@ -9,6 +9,7 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpRig.End;
@@ -78,6 +79,26 @@ class TcpConvergenceLayerTest {
     peer.say(segment(3, 1, "", hex(own))).hear(ack(3, 1, own.length));
     rig.send(own);
     peer.hear(segment(3, 0, "", hex(own)));
+  }
+
+  @Test
+  @KnownBug("recorded-bundle-takes-a-session")
+  void aCallerThatRepeatsAnOldBundleDoesNotComeBeforeTheListedAddress() throws Exception {
+    End earlier = dialled(IONS_INIT);
+    byte[] old = bundle(2, 1);
+    End caller = accepted().say(segment(3, 0, "", hex(old))).hear(ack(3, 0, old.length));
+    assertThat(rig.received()).isEqualTo(old);
+    earlier.socket.close();
+    byte[] fresh = bundle(2, 2);
+    End listed =
+        dialled(IONS_INIT).say(segment(3, 0, "", hex(fresh))).hear(ack(3, 0, fresh.length));
+    assertThat(rig.received()).isEqualTo(fresh);
+
+    rig.send(bundle(4, 1));
+    var atCaller = caller.socket.getInputStream();
+    var atListed = listed.socket.getInputStream();
+    eventually(() -> assertThat(atCaller.available() + atListed.available()).isPositive());
+    assertThat(atCaller.available()).as("recorded-bundle-takes-a-session").isZero();
   }
 
   @Test
