@@ -17,3 +17,8 @@ Every test that kills a gateway and then starts it, or opens its folder, ran the
 `DisksIT` once could not bind a UDP port, while dozens of other labs and several stock resolvers ran on the machine. What held the port was not found. Unbound picks its source ports from the whole range, so it may have been that.
 
 Looking for it showed a real gap. A lab's block of ports is marked as taken by its emulator, and the tests of stored data stop that for some seconds. A test now holds its lab's blocks itself, until it ends.
+
+## `vouch` met a file that had just gone
+
+`StoredLabSwitchIT` failed once with "000009.log: no such file". This was a bug of the product. `vouch` syncs every file of the folder, and did so with the log open, while RocksDB was deleting the write-ahead file that it had just recovered.
+It now syncs first, in the last 0.4 too. The cause was found by reading, and no test forces that race.

@@ -101,6 +101,7 @@ public final class Founding {
    */
   public static void trust(Disk disk, Member member) {
     DataFolder data = DataFolder.ofStopped(disk);
+    data.syncAll(); // first, since an open log deletes its old files in the background
     try (LogStore log = open(data).log()) {
       if (data.isRefuted() || !log.mayBelongTo(member)) {
         throw new Refusal(
@@ -112,7 +113,6 @@ public final class Founding {
                         ? "is known to be old or wrong"
                         : "is the folder of another member than " + member.name()));
       }
-      data.syncAll();
       log.setVouched(true);
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       Folders.delete(SideJournal.mark(disk));
