@@ -9,7 +9,7 @@ Seeds 930167, 930543, 930593 and 930367 did not converge after 20 quiet days. Th
 **Cause.** The last phase of a seed finishes the stories and updates every zone. That spends a new day's cap, and the phase ends within six hours.
 On the last quiet day, the fullest link had used 18, 61, 31 and 3% of its cap, and no gateway had `stream-gap` or `link-capped`.
 
-With days passing in that phase too, the first three converge after four, six and one more. In 930367 the miss is answered and all alarms are gone on the second day. @@
+With days passing in that phase too, the first three converge after four, six and one more. Seed 930367 converges after two, given five calm hours. With a skip after every hour instead, it had not converged when the simulation filled its 2 GB of heap with the rows of its stores. That growth was not traced.
 
 **Test.** `CappedLinkTest.aLossWhoseRepairTheCapHoldsBackIsMadeGoodOnTheNextDays` reaches both alarms, gets a miss answered, and sees them clear.
 
