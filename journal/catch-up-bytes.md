@@ -92,3 +92,21 @@ The pause of 12 s was meant to be safe on any way, being under half of the sourc
 The source has no other sign of progress there. On a leaf's link it has the reports.
 
 The larger fragments also shifted a test's timing, and showed a fault in routing. Ten minutes after a backlog, a lone packet could still take the wider and slower way. The presumed load now lapses after a minute's pause.
+
+## On an idle machine
+
+7845424e and 54fd3708 ran the full day in turn, at 20,000 lookups a second on the fresh seed 9341. The later build also has the cheaper tickets, the drafts and the changes for whole zones, so this is not the coder alone.
+All six days passed, with every ticket right and the generator keeping up.
+
+| | before | after |
+|---|---|---|
+| catch-up, s | 55.6, 55.8, 55.8 | 48.5, 48.9, 48.4 |
+| Earth's link, MB | 13.40 | 11.63 |
+| a survivor's CPU, % | 46.6, 52.6, 41.5 | 58.1, 53.4, 46.6 |
+| an edit, µs | (0.45), 1.95, 1.72 | 2.48, 2.13, 1.98 |
+| disk for an edit, bytes | 211, 208, 210 | 203, 202, 204 |
+| peak MiB | 496, 497, 493 | 508, 507, 511 |
+| seconds that the host withheld | 35, 45, 7 | 63, 28, 0 |
+
+The 0.45 is no cost: that figure subtracts the CPU after the drain, and that run was busy then. The drain's CPU seconds are about equal, as it is shorter.
+But an edit now costs 9 to 15% more, and misses its 2 µs in two runs of three. We kept the coder for its seven seconds. What it costs the highest rate has not been measured.
