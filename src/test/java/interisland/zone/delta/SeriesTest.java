@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class SeriesTest {
   private static final int TAGS = BusyTags.TAGS;
 
-  @Property(tries = 100, seed = "1")
+  @Property(tries = 300, seed = "1")
   void columnsComeBackAsTheyWereAlsoToAReaderThatHasOnlyTheLessons(@ForAll long seed) {
     Draw draw = new Draw(seed);
     Series writer = new Series();
@@ -36,7 +36,7 @@ class SeriesTest {
     assertThat(List.of(writer, reader)).noneMatch(Series::isOpen);
   }
 
-  @Property(tries = 100, seed = "1")
+  @Property(tries = 300, seed = "1")
   void aLoneSegmentIsNoLongerThanThroughZstd(@ForAll long seed) {
     Columns columns = new Draw(seed).segment();
     assertThat(new Series().pack(columns.fields(), false).length)
