@@ -12,6 +12,9 @@ Found by the simulation, seed 600569 at commit 00babdba. **Fixed where a majorit
 
 **Cost.** Each report of a clock that is ahead draws one from every peer. A leader with such a clock reports every 10 s.
 
+**A peer that starts later** never answered, since the question lay in the part of the log that it replayed. Seed 4000407 on `91ac45b1` found that, after a power cut from which the third gateway came back 0.2 s after the others.
+A gateway that joins now reports if any clock on record is ahead, at the cost of one log entry. `ClockTest.aPeerThatStartsLaterOutvotesAClockThatIsAhead` fails without that, and the seed passes with it.
+
 **What remains.** With one clock on each side and the third member down, the gateway still waits 5 s for that member. Its peer may be the wrong one, after an outage, and taking that word alone would show old answers as fresh.
 A peer that has run all along could say so, but a report has no field for it, and it would not help after a power cut, as in the seed. The simulation's check is unchanged, so seeds can still fail in this way.
 `KnownBugsTest.aGatewayThatStartsWithItsClockAheadAnswersAtOnceThoughAnotherIsDown`, in `simulation`, is expected to fail.

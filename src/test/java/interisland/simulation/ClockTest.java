@@ -262,6 +262,26 @@ class ClockTest {
   }
 
   @Test
+  void aPeerThatStartsLaterOutvotesAClockThatIsAhead() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    Machine wrong = leaderFirst(world, 3).get(1);
+    Machine late = leaderFirst(world, 3).get(2);
+    late.kill();
+    wrong.kill();
+    wrong.clockErrorMs = 3 * World.DAY;
+    wrong.start();
+    world.await(wrong.gateway().cluster().joined());
+    world.run(200);
+
+    late.start();
+    world.await(late.gateway().cluster().joined());
+
+    assertThat(world.runUntil(wrong::serves, 1000)).isTrue();
+    assertThat(lookUp(wrong).stale()).isFalse();
+  }
+
+  @Test
   void oneSlowClockDoesNotEndTheDoubtOfARightOneAfterAnOutage() {
     World world = new World(byRelay(3, true), 1).start();
     world.run(ALARM_MS);

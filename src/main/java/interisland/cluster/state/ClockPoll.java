@@ -19,6 +19,14 @@ final class ClockPoll {
     return reading.offset() - agreed.offset() > reading.tolerance();
   }
 
+  /** This gateway has joined. A clock on record that is ahead may have asked before that. */
+  void joined(AgreedTime.Reading ours, AgreedTime agreed) {
+    owesAnswer =
+        !isAhead(ours, agreed)
+            && agreed.clocks().values().stream()
+                .anyMatch(offset -> offset - agreed.offset() > ours.tolerance());
+  }
+
   boolean needsReport(boolean inDoubt) {
     return owesAnswer || (inDoubt && !asked);
   }

@@ -114,6 +114,10 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     Own node = own;
     if (node != null) {
       node.clock.joined();
+      AgreedTime known = agreed;
+      if (known != null) {
+        poll.joined(node.clock.read(node.node), known);
+      }
       reporting = node;
       reportIfDue();
       state.loop().repeat(LOOK_MS, () -> look(node));
