@@ -610,7 +610,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
-| `uncovered-replica-repeats-a-serial` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `uncovered-replica-repeats-a-serial` | fixed | [notes](local-zones.md#one-serial-for-two-zones) |
 | `relays-cap-keeps-nothing-for-misses` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `expected-at-ignores-a-cap` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `routes-ignore-a-cap` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |

@@ -17,3 +17,16 @@ Serials needed one change: a new zone's numbering now counts a replica that is s
 - **A hub refuses to cover what it passes on,** since the islands behind it would age with no alarm.
 
 The first test failed because updates refused any own zone under another island's claim. The story `Covering` then failed in 2 of 80 seeds, where a repair's row outlived the covered replica.
+
+## One serial for two zones
+
+The guard let an equal serial pass. A local zone starts one above the replica that it covers, so one update at the origin was enough: after `zone remove`, other records were shown at the same serial, and a secondary kept the local ones.
+
+| option | verdict |
+|---|---|
+| bar every equal serial from another origin or epoch | A zone that moves goes on from the same serial, so every move would miss until the next update. |
+| bar it only after a local zone | It mends the case, and not the kind. An island that takes over a suffix, or is formed again, can repeat a serial too. |
+| keep the digest of the last version shown, and bar a different one | Taken. A partial replica has no digest, so one that follows a local zone counts as different. |
+
+`ForgeryTest` already held the wider case without noticing: two origins gave serial 1 to three names and to nine, and it expected the second to be shown. It now expects the bar, and then the next serial.
+A row of format 4 has no digest, and reads as unknown. Two partial replicas at one serial still cannot be compared, but no secondary can copy those.

@@ -118,20 +118,24 @@ class LocalZoneTest {
   }
 
   /** A secondary goes by the serial alone, so it would keep the local records. */
-  @Test
-  @KnownBug("uncovered-replica-repeats-a-serial")
-  void anUncoveredReplicaIsNotShownAtTheLocalZonesSerial() {
-    order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUncoveredReplicaIsNotShownAtTheLocalZonesSerial(boolean whole) {
+    if (whole) {
+      order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    }
+    assertThat(ask("shop", LAN)).isEqualTo("hq at 1");
     addLocal("shop", LAN, "mine");
     update("hq", LAN, "hq", "a");
     assertThat(ask("shop", LAN)).isEqualTo("mine at 2");
 
     order("shop", new OwnZoneCommand.Remove(LAN));
-    String uncovered = ask("shop", LAN);
+    assertThat(ask("shop", LAN)).isEqualTo("MISS");
+    assertThat(alarms()).containsExactly("older-serial");
 
     update("hq", LAN, "a", "b");
-    assertThat(ask("shop", LAN)).startsWith("b at");
-    assertThat(uncovered).as("uncovered-replica-repeats-a-serial").isNotEqualTo("a at 2");
+    assertThat(ask("shop", LAN)).isEqualTo("b at 3");
+    assertThat(alarms()).isEmpty();
   }
 
   @Test

@@ -74,17 +74,19 @@ final class HoldAlarms {
     Name apex = held.first();
     String zone = apex + (held.size() > 1 ? " (one of " + held.size() + " zones)" : "");
     return switch (group.hold) {
-      case OLDER_SERIAL ->
-          ("%s is at serial %s, but this island has shown %s, so its names miss."
-                  + " Raise the serial at %s, or accept it with `interisland rewind %s`")
-              .formatted(
-                  zone,
-                  Integer.toUnsignedString(
-                      OwnSerials.serialOf(requireNonNull(state.zones().snapshot().get(apex)))),
-                  Integer.toUnsignedString(
-                      requireNonNull(LastShown.read(state.store(), apex)).serial()),
-                  group.origin,
-                  apex);
+      case OLDER_SERIAL -> {
+        int serial = OwnSerials.serialOf(requireNonNull(state.zones().snapshot().get(apex)));
+        int shown = requireNonNull(LastShown.read(state.store(), apex)).serial();
+        yield ("%s is at serial %s, but this island has shown %s%s, so its names miss."
+                + " Raise the serial at %s, or accept it with `interisland rewind %s`")
+            .formatted(
+                zone,
+                Integer.toUnsignedString(serial),
+                Integer.toUnsignedString(shown),
+                shown == serial ? " with other records" : "",
+                group.origin,
+                apex);
+      }
       case AWAITS_SIGNER -> {
         Line line = requireNonNull(ApexSerials.read(state.store(), apex).line);
         yield ("this island was restored, and %s is signed, so its serial could not pass its ceiling, and its names miss."

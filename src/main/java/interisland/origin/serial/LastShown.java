@@ -7,12 +7,16 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Zone;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last version that an island showed at an apex. It is stored only while the apex shows none.
+ *
+ * @param digest the hash of its records, or null if the island did not know them all
  */
-public record LastShown(String origin, long epoch, long sequence, int serial) {
+public record LastShown(
+    String origin, long epoch, long sequence, int serial, byte @Nullable [] digest) {
   public static @Nullable LastShown read(Store store, Name apex) {
     byte[] row = store.get(key(apex));
     return row == null ? null : Cbor.decode(row, LastShown.class);
@@ -22,7 +26,7 @@ public record LastShown(String origin, long epoch, long sequence, int serial) {
   public static void raise(Store store, Name apex, int serial) {
     LastShown last = read(store, apex);
     if (last != null && Serials.isNewer(serial, last.serial)) {
-      new LastShown(last.origin, last.epoch, last.sequence, serial).write(store, apex);
+      new LastShown(last.origin, last.epoch, last.sequence, serial, null).write(store, apex);
     }
   }
 
@@ -38,7 +42,21 @@ public record LastShown(String origin, long epoch, long sequence, int serial) {
     return zone == null || soa == null
         ? null
         : new LastShown(
-            zone.info().origin(), zone.head().epoch(), zone.head().sequence(), Serials.of(soa));
+            zone.info().origin(),
+            zone.head().epoch(),
+            zone.head().sequence(),
+            Serials.of(soa),
+            digestOf(zone));
+  }
+
+  private static byte @Nullable [] digestOf(Zone zone) {
+    return zone.head().digest().length == 0 ? null : zone.head().digest();
+  }
+
+  /** Whether the zone is known to have other records than this version. */
+  boolean differsFrom(Zone zone) {
+    byte[] other = digestOf(zone);
+    return digest != null && other != null && !Arrays.equals(digest, other);
   }
 
   void write(Store store, Name apex) {

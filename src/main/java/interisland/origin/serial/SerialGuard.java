@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bars a replica whose serial is older than the last that this island showed at its apex (P2),
- * whichever origin, epoch or side of a fork that came from. It also keeps track of the own zones
- * that are held back because the island has forgotten their serials. It compares each view with the
- * one before, so add it to the state after every subject that changes zones. The state loop owns
- * it.
+ * whichever origin, epoch or side of a fork that came from, or is the same but stands for other
+ * records. It also keeps track of the own zones that are held back because the island has forgotten
+ * their serials. It compares each view with the one before, so add it to the state after every
+ * subject that changes zones. The state loop owns it.
  */
 public final class SerialGuard implements StateModule<Rewind> {
   private final StateContext replica;
   private final Predicate<Name> barsOwn;
+  private final Predicate<Name> hadLocal;
   private final Consumer<Name> released;
   private final OwnSerials serials;
   private final HoldAlarms holds;
@@ -41,10 +42,16 @@ public final class SerialGuard implements StateModule<Rewind> {
 
   /**
    * @param barsOwn whether an own zone, or that of the overrides, must be barred
+   * @param hadLocal whether an apex has had a local zone
    * @param released hears of each barred or own zone that is shown again
    */
   public SerialGuard(
-      StateContext replica, Ledger ledger, Predicate<Name> barsOwn, Consumer<Name> released) {
+      StateContext replica,
+      Ledger ledger,
+      Predicate<Name> barsOwn,
+      Predicate<Name> hadLocal,
+      Consumer<Name> released) {
+    this.hadLocal = hadLocal;
     this.barsOwn = barsOwn;
     this.replica = replica;
     this.released = released;
@@ -210,10 +217,21 @@ public final class SerialGuard implements StateModule<Rewind> {
   /** For a replica. An own zone is given a later serial, or is not taken. */
   private boolean mustBar(Zone zone, LastShown last) {
     Rr soa = zone.soa();
-    if (soa == null || Serials.isAtLeast(Serials.of(soa), last.serial())) {
+    if (soa == null
+        || Serials.isNewer(Serials.of(soa), last.serial())
+        || (Serials.of(soa) == last.serial() && !hasOtherRecords(zone, last))) {
       return false;
     }
     return zone.info().barred() || !(zone.info().behind() || last.leadsTo(zone));
+  }
+
+  /**
+   * A secondary goes by the serial alone, so it would keep the records last shown. A replica never
+   * continues a local zone, though a partial one has no digest to prove that.
+   */
+  private boolean hasOtherRecords(Zone zone, LastShown last) {
+    return last.differsFrom(zone)
+        || (last.origin().equals(replica.island()) && hadLocal.test(zone.apex()));
   }
 
   private boolean isOwn(Zone zone) {

@@ -176,7 +176,7 @@ class RestorationTest {
         restore(form(ZONE, 0, List.of()), LEAP, Map.of()),
         island -> {
           byte[] lastShown = Keyspace.SHOWN.key(0).raw(SHOP.wire()).toBytes();
-          island.state().store().put(lastShown, Cbor.encode(new LastShown("luna", 1, 0, 1)));
+          island.state().store().put(lastShown, Cbor.encode(new LastShown("luna", 1, 0, 1, null)));
           assertThat(serials(island).lastSerial(SHOP)).hasValue(1);
           new Leaps(island.state(), island.ledger()).told(SHOP, 1, 500_000_000, true);
           assertThat(serials(island).lastSerial(SHOP)).hasValue(500_000_000);

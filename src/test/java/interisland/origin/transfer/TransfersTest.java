@@ -215,7 +215,8 @@ class TransfersTest {
 
   @Test
   void aSerialThatWasShownWithOtherRecordsGivesTheWholeZone() throws IOException {
-    rig.replica.state.add(new SerialGuard(rig.replica.state, rig.ledger, _ -> false, _ -> {}));
+    rig.replica.state.add(
+        new SerialGuard(rig.replica.state, rig.ledger, _ -> false, _ -> false, _ -> {}));
     rig.create(2, List.of(A));
     rig.create(1, List.of());
     rig.change(2, List.of(), List.of(B));
@@ -291,7 +292,7 @@ class TransfersTest {
 
   private void rewindAndReach3() {
     var state = rig.replica.state;
-    state.add(new SerialGuard(state, rig.ledger, _ -> false, _ -> {}));
+    state.add(new SerialGuard(state, rig.ledger, _ -> false, _ -> false, _ -> {}));
     rig.create(1, List.of());
     ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
     rig.replica.entry(() -> state.zones().setInfo(EARTH, own));

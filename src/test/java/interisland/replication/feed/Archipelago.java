@@ -238,7 +238,9 @@ final class Archipelago {
       transport = network.join(replica);
       suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, directory::federation));
       feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
-      replica.state.add(new SerialGuard(replica.state, ledger, suffixes::bars, feeds::released));
+      replica.state.add(
+          new SerialGuard(
+              replica.state, ledger, suffixes::bars, suffixes.local()::everHad, feeds::released));
     }
 
     Partials addPartials() {

@@ -280,6 +280,11 @@ class ForgeryTest {
     assertThat(ceres.zone("bank.earth").info().origin()).isEqualTo("hub");
     assertThat(ceres.zone("bank.earth").size()).isZero();
     hub.add("bank.earth", 9);
+    sea.run(5000);
+    // Both origins gave serial 1 to different records.
+    assertThat(ceres.zone("bank.earth").head()).isEqualTo(hub.zone("bank.earth").head());
+    assertThat(ceres.zone("bank.earth").info().barred()).isTrue();
+    hub.edit("bank.earth");
     sea.awaitEqual("bank.earth", hub, ceres);
   }
 
