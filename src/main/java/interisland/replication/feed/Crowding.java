@@ -14,6 +14,9 @@ import java.util.Map;
  * send n times m a minute. Nothing here is replicated. The state loop owns it.
  */
 final class Crowding {
+  private static final long BEAT_PAUSE_MS = 60_000;
+  private static final long BEAT_PAUSE_REAL_MS = 1000;
+
   /** This many feeds can share a way before any is thinned. */
   private static final int UNTHINNED_FEEDS = 4;
 
@@ -38,6 +41,11 @@ final class Crowding {
 
   Crowding(Context context) {
     this.context = context;
+  }
+
+  /** The pause between heartbeats that are not thinned, in mission milliseconds. */
+  static long usualBeatPause(Context context) {
+    return context.atLeast(BEAT_PAUSE_MS, BEAT_PAUSE_REAL_MS);
   }
 
   void count(Collection<Feed> feeds) {
@@ -97,7 +105,7 @@ final class Crowding {
   private boolean wouldWaitOnTheWay(String island) {
     Routes routes = context.directory().routes();
     long now = context.replica().clock().now();
-    long later = now + 3 * Leader.usualBeatPause(context);
+    long later = now + 3 * usualBeatPause(context);
     return routes
         .arrival(context.island(), island, now)
         .equals(routes.arrival(context.island(), island, later));
@@ -113,7 +121,7 @@ final class Crowding {
     return feeds <= UNTHINNED_FEEDS
         ? 0
         : Math.min(
-            Leader.usualBeatPause(context) * feeds / UNTHINNED_FEEDS,
+            usualBeatPause(context) * feeds / UNTHINNED_FEEDS,
             feed.catalog.shortestBoundMs() / PARTS_OF_A_BOUND);
   }
 }

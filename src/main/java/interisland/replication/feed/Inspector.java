@@ -235,7 +235,7 @@ final class Inspector {
                 + feed.origin);
       }
       checkStopped(feed, now);
-      feed.ownList.outrunBy().forEach(island -> raiseRolledBack(context, island));
+      feed.ownList.outrunBy().forEach(island -> Serving.raiseRolledBack(context, island));
       if (!feed.own && feed.recovery.isUnderWay() && feed.listed() && holdsNames(feed, measure)) {
         now.put(
             new Key(AlarmKind.WITHHELD, feed.origin),
@@ -282,17 +282,6 @@ final class Inspector {
       }
     }
     return false;
-  }
-
-  /** Raises the alarm that this island has gone back in time. Only a restore clears it. */
-  static void raiseRolledBack(Context context, String island) {
-    context
-        .replica()
-        .alarms()
-        .raise(
-            AlarmKind.ROLLED_BACK,
-            island,
-            "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
   }
 
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {

@@ -13,8 +13,6 @@ import java.util.function.Supplier;
  * Proposes what is due while this node leads. Nothing here is replicated. The state loop owns it.
  */
 final class Leader {
-  private static final long BEAT_PAUSE_MS = 60_000;
-  private static final long BEAT_PAUSE_REAL_MS = 1000;
   private static final long SHORTEST_BEAT_PAUSE_REAL_MS = 200;
   private static final int BEATS_A_BOUND = 4;
   private static final int SITES_A_SLOT = 16;
@@ -119,15 +117,12 @@ final class Leader {
     }
   }
 
-  static long usualBeatPause(Context context) {
-    return context.atLeast(BEAT_PAUSE_MS, BEAT_PAUSE_REAL_MS);
-  }
-
   /** Heartbeats are made only while one could leave, and often enough for the shortest bound. */
   private boolean isBeatDue(Feed own) {
     long pause =
         context.atLeast(
-            Math.min(usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
+            Math.min(
+                Crowding.usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
             SHORTEST_BEAT_PAUSE_REAL_MS);
     return (context.since(own.heartbeat.time()) >= pause || hasSlotCome(own, pause))
         && own.subscribers.keySet().stream()

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -163,6 +164,17 @@ final class Serving {
     return needs;
   }
 
+  /** Raises the alarm that this island has gone back in time. Only a restore clears it. */
+  static void raiseRolledBack(Context context, String island) {
+    context
+        .replica()
+        .alarms()
+        .raise(
+            AlarmKind.ROLLED_BACK,
+            island,
+            "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
+  }
+
   /** Stops sending these zones, and tells the subscriber that its history is not the origin's. */
   void fork(Feed feed, FeedSubscriber subscriber, List<Long> ids, boolean news) {
     if (!ids.isEmpty()) {
@@ -172,7 +184,7 @@ final class Serving {
                   id, Cursor.stoppedAtFork(requireNonNull(subscriber.cursors.get(id)))));
       Control control = new Control(feed.origin, subscriber.state.session, new Control.Forked(ids));
       if (feed.own) {
-        Inspector.raiseRolledBack(context, subscriber.island);
+        raiseRolledBack(context, subscriber.island);
         feed.ownList.noteOutrunBy(subscriber.island);
       }
       context.send(subscriber.island, control);
