@@ -16,7 +16,7 @@ import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
 import interisland.node.recovery.FoundingNote;
 import interisland.node.recovery.NewSiteMark;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneText;

@@ -1,7 +1,7 @@
 package interisland.simulation;
 
 import interisland.dns.Name;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;

@@ -30,7 +30,7 @@ import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.AdoptionLoss;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;

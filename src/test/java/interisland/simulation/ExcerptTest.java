@@ -17,7 +17,7 @@ import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario;
 import interisland.node.gateway.Island;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Question;
 import interisland.zone.lookup.Answer;
 import java.nio.file.Path;

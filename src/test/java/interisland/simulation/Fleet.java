@@ -12,7 +12,7 @@ import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -6,7 +6,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.node.gateway.Island;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.HashMap;

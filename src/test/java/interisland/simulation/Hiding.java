@@ -5,7 +5,7 @@ import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;

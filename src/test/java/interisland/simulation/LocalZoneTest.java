@@ -19,7 +19,7 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.Zone;

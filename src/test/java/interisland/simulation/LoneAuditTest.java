@@ -12,7 +12,7 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;

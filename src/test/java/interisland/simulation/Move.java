@@ -13,7 +13,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.gateway.Island;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package interisland.simulation;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.HashSet;

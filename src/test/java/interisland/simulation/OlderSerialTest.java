@@ -15,7 +15,7 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.Zones;

@@ -13,7 +13,7 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;

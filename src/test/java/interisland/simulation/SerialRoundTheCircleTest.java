@@ -10,7 +10,7 @@ import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;

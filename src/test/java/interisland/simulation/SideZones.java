@@ -11,7 +11,7 @@ import interisland.node.gateway.Island;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
 import interisland.zone.Zone;

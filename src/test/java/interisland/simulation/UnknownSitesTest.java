@@ -21,7 +21,7 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Island;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Question;
 import interisland.ticket.Tickets;
 import interisland.zone.Zone;

@@ -17,7 +17,7 @@ import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Requester;
 import interisland.zone.Zone;

@@ -11,7 +11,7 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;

@@ -5,7 +5,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;

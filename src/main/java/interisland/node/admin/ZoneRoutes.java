@@ -25,7 +25,7 @@ import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.origin.zones.ZoneDifference;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;

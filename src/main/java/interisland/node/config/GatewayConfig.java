@@ -7,7 +7,7 @@ import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

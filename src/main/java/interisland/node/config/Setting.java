@@ -12,7 +12,7 @@ import interisland.external.xfr.Source;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.federation.Federation;
 import interisland.federation.plan.Contact;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Tickets;
 import java.util.Comparator;
 import java.util.HexFormat;

@@ -6,7 +6,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.dns.Name;
 import interisland.node.gateway.Island;
-import interisland.replication.feed.UnstampedVersions;
+import interisland.replication.feed.subscribe.UnstampedVersions;
 import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
 import interisland.zone.journal.PastHeads;

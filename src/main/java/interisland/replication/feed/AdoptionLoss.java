@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.replication.feed.model.Carryover;
+import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;

@@ -15,6 +15,32 @@ import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
+import interisland.replication.feed.model.Carryover;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.move.Giving;
+import interisland.replication.feed.move.Taking;
+import interisland.replication.feed.publish.Ancestry;
+import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Publisher;
+import interisland.replication.feed.registry.Branches;
+import interisland.replication.feed.registry.Covering;
+import interisland.replication.feed.registry.Heartbeats;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.Remnants;
+import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.registry.Serving;
+import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.subscribe.BulletinReceiver;
+import interisland.replication.feed.subscribe.Doubts;
+import interisland.replication.feed.subscribe.FeedReceiver;
+import interisland.replication.feed.subscribe.ForgottenZones;
+import interisland.replication.feed.subscribe.Handover;
+import interisland.replication.feed.subscribe.Inbox;
+import interisland.replication.feed.subscribe.Reporter;
+import interisland.replication.feed.subscribe.Retries;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -365,7 +391,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().settings.published.containsKey(pattern.toString());
   }
 
-  /** Passes on a change to the {@link ZoneInfo} of one of our zones, with the next heartbeat. */
+  /**
+   * Passes on a change to the {@link interisland.zone.ZoneInfo} of one of our zones, with the next
+   * heartbeat.
+   */
   public void infoChanged(Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null && !zone.whole()) {

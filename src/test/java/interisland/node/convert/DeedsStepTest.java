@@ -10,7 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.node.gateway.Island;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.io.IOException;

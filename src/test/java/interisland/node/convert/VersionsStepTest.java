@@ -2,7 +2,7 @@ package interisland.node.convert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.replication.feed.UnstampedVersions;
+import interisland.replication.feed.subscribe.UnstampedVersions;
 import interisland.replication.feed.wire.Control.Version;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;

@@ -54,7 +54,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One-node islands with real ledgers and zone tables, joined by a post in memory. */
-final class Archipelago {
+public final class Archipelago {
   static final long START = 1_800_000_000_000L;
   static final long BOUND_MS = 172_800_000;
   private static final long YEAR_MS = 365L * 24 * 3600 * 1000;
@@ -67,7 +67,7 @@ final class Archipelago {
   Federation federation;
 
   /** Each link is two names and a dash. Each island has the suffix of its name. */
-  Archipelago(String... links) {
+  public Archipelago(String... links) {
     federation = federation(links);
   }
 
@@ -97,7 +97,7 @@ final class Archipelago {
     return START + skippedMs + scheduler.millis();
   }
 
-  Island found(String name, String... patterns) {
+  public Island found(String name, String... patterns) {
     Island island = new Island(name);
     island.replica.entry(
         () -> {
@@ -207,14 +207,14 @@ final class Archipelago {
     return records;
   }
 
-  final class Island {
+  public final class Island {
     final String name;
-    final LocalReplica replica;
-    final Ledger ledger;
-    final MemoryTransport transport;
-    final OwnSuffixes suffixes;
+    public final LocalReplica replica;
+    public final Ledger ledger;
+    public final MemoryTransport transport;
+    public final OwnSuffixes suffixes;
     final Feeds feeds;
-    final Directory directory;
+    public final Directory directory;
     long clockErrorMs;
     private final Random random;
 

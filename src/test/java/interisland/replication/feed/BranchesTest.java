@@ -6,6 +6,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.journal.Draft;

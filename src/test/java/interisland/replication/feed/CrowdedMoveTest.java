@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Choice;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -9,6 +9,8 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.Copies;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.StoredMap;
 import interisland.zone.Head;

@@ -12,6 +12,7 @@ import interisland.dtn.stream.Transport;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;

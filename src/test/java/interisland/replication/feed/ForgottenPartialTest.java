@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.lookup.Answer.Status;

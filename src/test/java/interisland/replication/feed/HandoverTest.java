@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.zone.Head;
 import interisland.zone.journal.Ledger;

@@ -9,6 +9,7 @@ import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.List;

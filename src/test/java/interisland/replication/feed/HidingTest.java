@@ -8,6 +8,7 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;

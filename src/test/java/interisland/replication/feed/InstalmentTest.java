@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.Instalment;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;

@@ -8,6 +8,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.file.RecordText;
 import interisland.zone.journal.Draft;

@@ -9,6 +9,7 @@ import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
 import interisland.zone.lookup.Answer.Status;

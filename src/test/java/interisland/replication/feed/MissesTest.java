@@ -10,6 +10,7 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Head;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;

@@ -19,6 +19,7 @@ import interisland.origin.update.Transaction;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;

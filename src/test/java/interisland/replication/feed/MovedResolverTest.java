@@ -11,6 +11,7 @@ import interisland.external.xfr.Server;
 import interisland.federation.Deeds;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
 import interisland.zone.lookup.Answer.Status;

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.external.resolver.Outside;
 import interisland.external.resolver.OutsideCommand;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.HeldNames;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.wire.PartialCommand;

@@ -10,6 +10,7 @@ import interisland.dns.Serials;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;

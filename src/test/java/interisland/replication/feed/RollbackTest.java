@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;

@@ -8,6 +8,7 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;

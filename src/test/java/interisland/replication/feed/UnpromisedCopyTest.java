@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.dns.Name;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

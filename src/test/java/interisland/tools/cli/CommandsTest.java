@@ -12,7 +12,7 @@ import interisland.node.config.ConfigWatch;
 import interisland.node.config.FederationFile;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
-import interisland.replication.feed.FeedCommand;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.io.PrintWriter;

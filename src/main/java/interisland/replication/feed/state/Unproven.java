@@ -8,7 +8,7 @@ import java.util.TreeSet;
 
 /**
  * An origin's replicas that are withheld until they reach a version which was shown, and may be of
- * another branch than that version. See {@link Branches}.
+ * another branch than that version. See {@link interisland.replication.feed.registry.Branches}.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 public final class Unproven {

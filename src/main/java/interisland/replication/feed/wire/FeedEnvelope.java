@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after how many messages of the other lane must be applied before this one
  * @param more whether the message goes on in the lane's next message
- * @param trail the {@link Trail} of the messages before this one, if it is given
+ * @param trail the {@link interisland.replication.feed.state.Trail} of the messages before this
+ *     one, if it is given
  * @param dating given with a heartbeat
  * @param pulse whether it is a heartbeat that changes nothing else, and may be lost. Neither end
  *     counts it or adds it to the trail

@@ -3,7 +3,7 @@ package interisland.replication.partial.ask;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
-import interisland.replication.feed.Floors;
+import interisland.replication.feed.model.Floors;
 import interisland.replication.partial.ask.AskingAgain.Scope;
 import interisland.replication.partial.ask.Repairs.Doubt;
 import interisland.replication.partial.wire.Comparison.Finding;

@@ -12,7 +12,7 @@ import interisland.dns.Serials;
 import interisland.dtn.stream.Echo;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.LastShown;
-import interisland.replication.feed.Floors;
+import interisland.replication.feed.model.Floors;
 import interisland.replication.partial.serve.ReplyWriter;
 import interisland.replication.partial.wire.LateReply;
 import interisland.replication.partial.wire.PartialCommand.HeldName;

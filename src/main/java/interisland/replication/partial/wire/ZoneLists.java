@@ -1,8 +1,8 @@
 package interisland.replication.partial.wire;
 
 import interisland.dns.Name;
-import interisland.replication.feed.Ancestry;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.publish.Ancestry;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Stamp;
 

@@ -1,0 +1,336 @@
+package interisland.replication.feed.model;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.state.Counter;
+import interisland.replication.feed.state.DueReports;
+import interisland.replication.feed.state.EpochOffer;
+import interisland.replication.feed.state.Failures;
+import interisland.replication.feed.state.FeedRow;
+import interisland.replication.feed.state.Forks;
+import interisland.replication.feed.state.FormerSessions;
+import interisland.replication.feed.state.IncomingList;
+import interisland.replication.feed.state.Inquiries;
+import interisland.replication.feed.state.Lanes;
+import interisland.replication.feed.state.LastHeartbeat;
+import interisland.replication.feed.state.OriginKeys;
+import interisland.replication.feed.state.OwnList;
+import interisland.replication.feed.state.Recovery;
+import interisland.replication.feed.state.Refills;
+import interisland.replication.feed.state.RemnantList;
+import interisland.replication.feed.state.UpstreamSession;
+import interisland.replication.feed.state.Wants;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.ListedDeeds;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Stamp;
+import interisland.replication.feed.wire.StoredMap;
+import interisland.replication.feed.wire.Timeline;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that an island keeps about one origin, which may be itself: the zone list, the session with
+ * its upstream, and its own subscribers. The state loop owns it.
+ */
+public final class Feed {
+
+  public final String origin;
+  public final boolean own;
+
+  // The owners of the row's facts.
+  public final LastHeartbeat heartbeat;
+  public final IncomingList incoming;
+  public final OwnList ownList;
+  public final RemnantList remnants;
+  public final Wants wanted;
+  public final UpstreamSession session;
+  public final Lanes lanes;
+  public final DueReports reports;
+  public final FormerSessions formerSessions;
+  public final Forks forks;
+  public final Inquiries inquiries;
+  public final Refills refills;
+  public final Failures failures;
+  public final EpochOffer offer;
+  public final Recovery recovery;
+  public final OriginKeys keys;
+
+  // What has rows of its own.
+  public final Catalog catalog;
+  public final DeedList deeds;
+  public final Timeline timeline;
+  public final Lineages lineages;
+  public final StoredMap<Holding> holdings;
+
+  /** See {@link Carryover}. */
+  final StoredMap<Carryover.Heads> carriedHeads;
+
+  public final Lessons lessons;
+  public final Seals seals;
+  public final Copies copies;
+  public final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
+
+  /** Zones to settle before the log entry ends. */
+  public final SortedSet<Long> touched = new TreeSet<>();
+
+  /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
+  public long progress;
+
+  /** Stands for this object in a cache, without keeping it alive. */
+  final Object identity = new Object();
+
+  private final Context context;
+  private final FeedRow row;
+  private final Counter counter;
+
+  public Feed(Context context, Lineages lineages, String origin, FeedRow row) {
+    this.lineages = lineages;
+    this.context = context;
+    this.origin = origin;
+    this.row = row;
+    counter = new Counter(row);
+    heartbeat = new LastHeartbeat(row);
+    incoming = new IncomingList(row);
+    ownList = new OwnList(row);
+    remnants = new RemnantList(row);
+    wanted = new Wants(row);
+    session = new UpstreamSession(row);
+    lanes = new Lanes(row);
+    reports = new DueReports(row);
+    formerSessions = new FormerSessions(row);
+    forks = new Forks(row);
+    inquiries = new Inquiries(row);
+    refills = new Refills(row);
+    failures = new Failures(row);
+    offer = new EpochOffer(row);
+    recovery = new Recovery(row);
+    keys = new OriginKeys(row);
+    own = origin.equals(context.island());
+    Store store = context.store();
+    catalog = new Catalog(store, origin);
+    deeds = new DeedList(store, origin);
+    timeline = new Timeline(store, origin);
+    holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
+    carriedHeads =
+        new StoredMap<>(store, FeedTable.CARRIED_HEADS.key(origin), Carryover.Heads.class);
+    lessons = new Lessons(context.store(), origin);
+    seals = new Seals(store, origin);
+    copies = new Copies(context.replica(), origin, seals);
+    byte[] prefix = FeedTable.SUBSCRIBERS.key(origin).toBytes();
+    store.scanPrefix(
+        prefix,
+        (key, value) -> {
+          String island = new ByteReader(Arrays.copyOfRange(key, prefix.length, key.length)).text();
+          subscribers.put(
+              island,
+              new FeedSubscriber(
+                  store, origin, island, Cbor.decode(value, FeedSubscriber.State.class)));
+          return true;
+        });
+  }
+
+  public long nextNumber() {
+    return counter.next();
+  }
+
+  /** Takes the deeds of the heartbeat that is about to be taken, and says whether they differ. */
+  public boolean list(@Nullable ListedDeeds listed) {
+    return deeds.take(
+        listed,
+        heartbeat.nextVersion(),
+        () ->
+            subscribers.values().stream()
+                .mapToLong(each -> each.state.listSent)
+                .min()
+                .orElse(Long.MAX_VALUE));
+  }
+
+  public long epoch() {
+    return heartbeat.signed().epoch();
+  }
+
+  public boolean listed() {
+    return epoch() != SignedHeartbeat.NO_EPOCH;
+  }
+
+  /**
+   * The lineage of the last version which this island made or showed at the apex, in the list's
+   * epoch.
+   */
+  public Lineage lineage(Name apex) {
+    return lineages.get(origin, apex, epoch());
+  }
+
+  /** The last change to one of our own zones, which may be its addition. */
+  public Stamp lastChange(Listing listing) {
+    return lineage(listing.apex()).changed().max(timeline.additionOf(listing.id()));
+  }
+
+  public boolean holdsBack(Zone zone) {
+    return own && SerialGuard.isHeldBack(origin, zone);
+  }
+
+  public boolean wants(Name apex) {
+    return wanted.matches(apex);
+  }
+
+  /** The zone, if it is listed and held whole on the listed history. */
+  public @Nullable Zone held(long id) {
+    Listing listing = catalog.get(id);
+    Zone zone =
+        listing == null || (own ? listing.hasMoved() : holdings.get(id) == null)
+            ? null
+            : context.zone(listing.apex());
+    return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
+  }
+
+  /**
+   * Whether the zone takes transactions only in {@link
+   * interisland.replication.feed.subscribe.Retries}.
+   */
+  public boolean isStopped(long id) {
+    return failures.hasReachedLimit(id) && !refills.isOrdered(id) && !forks.hasNumber(id);
+  }
+
+  public List<Long> stopped() {
+    return failures.zones().stream().filter(this::isStopped).toList();
+  }
+
+  public boolean isChangingEpoch() {
+    return incoming.leavesEpoch(epoch());
+  }
+
+  /** Whether a whole replica that has forked and left the list is kept until an adoption. */
+  public boolean isSetAside(Name apex) {
+    Zone zone = forks.hasApex(apex) ? context.zone(apex) : null;
+    return zone != null && zone.whole();
+  }
+
+  /** Whether a forked replica of either kind is kept that the list does not have. */
+  public boolean keepsUnlisted(Name apex) {
+    Zone zone = forks.hasApex(apex) ? context.zone(apex) : null;
+    return zone != null && zone.soa() != null && catalog.get(apex) == null;
+  }
+
+  /** The replicas that have something to show, and are withheld until they have caught up. */
+  public Stream<Zone> behind() {
+    return Stream.concat(
+            catalog.ids().stream().map(id -> catalog.require(id).apex()), forks.apexes().stream())
+        .filter(apex -> !forks.isWithdrawn(apex))
+        .map(context::zone)
+        .filter(Objects::nonNull)
+        .filter(
+            zone ->
+                zone.info().origin().equals(origin) && zone.info().behind() && zone.soa() != null);
+  }
+
+  /** Whether zones may be withheld because this island was restored. */
+  public boolean awaitsRecovery() {
+    return recovery.isUnconfirmed() || (recovery.isCatchingUp() && behind().findAny().isPresent());
+  }
+
+  public boolean isForked() {
+    return forkedZones().findAny().isPresent();
+  }
+
+  /** The replicas that wait for an adoption. A doubted one only waits for its origin. */
+  public Stream<Name> forkedZones() {
+    return Stream.concat(
+        forks.numbers().stream().map(id -> catalog.require(id).apex()),
+        forks.apexes().stream().filter(apex -> !forks.doubted().contains(apex)));
+  }
+
+  /**
+   * Whether we want a listed zone whole but may not take it, as it is not this origin's here or has
+   * forked.
+   */
+  public boolean declines(Listing listing) {
+    return listing.shape().whole() && wants(listing.apex()) && !takes(listing.apex());
+  }
+
+  /** Whether the zone is one that this origin may speak for, and that we want whole. */
+  public boolean takes(Name apex) {
+    Zone zone = context.zone(apex);
+    return wants(apex)
+        && zone != null
+        && zone.info().origin().equals(origin)
+        && !forks.hasApex(apex);
+  }
+
+  /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */
+  public List<FeedSubscriber> served() {
+    return subscribers.values().stream()
+        .filter(subscriber -> listed() && subscriber.state.epoch == epoch())
+        .toList();
+  }
+
+  /** Starts a new session on our side. */
+  public void beginSession(String upstream) {
+    session.begin(upstream, context.replica().time());
+    formerSessions.sessionBegun(upstream);
+    reports.sessionBegun();
+    // The upstream keeps history for islands that were behind us, until it hears that they left.
+    if (!subscribers.isEmpty() || session.number() > 1) {
+      reports.addAll(holdings.keys());
+    }
+  }
+
+  /** Gives up the session with the upstream. The leader opens another from what is then held. */
+  public void endSession() {
+    session.end();
+    failures.endAllRetries();
+    if (lanes.parkedBytes() > 0) {
+      context.store().deletePrefix(FeedTable.PARKED.key(origin).toBytes());
+    }
+    lanes.reset();
+    copies.dropAllStaged();
+    lessons.drop();
+  }
+
+  /**
+   * Gives up a session whose upstream cannot be followed. A forwarder is gone round for a while.
+   */
+  public void abandonSession() {
+    if (!session.isWith(origin)) {
+      session.beginDetour();
+    }
+    endSession();
+  }
+
+  public void dropSubscriber(String island) {
+    FeedSubscriber subscriber = subscribers.remove(island);
+    if (subscriber != null) {
+      touched.addAll(subscriber.cursors.keys());
+      subscriber.cursors.clear();
+      subscriber.cursors.flush();
+      context.store().delete(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes());
+    }
+  }
+
+  public void flush() {
+    context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(row));
+    catalog.flush();
+    timeline.flush();
+    holdings.flush();
+    carriedHeads.flush();
+    seals.flush();
+    copies.flush();
+    subscribers.values().forEach(subscriber -> subscriber.flush(context.store(), origin));
+  }
+}

@@ -1,0 +1,51 @@
+package interisland.replication.feed.model;
+
+import interisland.dns.Name;
+import interisland.zone.Verdict;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Hears, while a command is applied, of changes to other islands' zones that are no transactions.
+ */
+public interface FeedListener {
+  /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
+  default void zoneChanged(Name apex) {}
+
+  /** These whole replicas are about to turn partial together, and may keep names. */
+  default void turningPartial(String origin, List<Name> apexes) {}
+
+  /** The names that a whole replica should go on answering once it is partial. */
+  default List<Name> namesToKeep(String origin, Name apex) {
+    return List.of();
+  }
+
+  /** A replica has become partial, with these verdicts and the head that it had. */
+  default void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {}
+
+  /** Whether the origin may have gone back, and has yet to confirm a partial replica's head. */
+  default boolean isSuspect(String origin, Name apex) {
+    return false;
+  }
+
+  /** Suffixes have changed hands, and the replicas have followed. */
+  default void suffixesMoved() {}
+
+  /** One of our own zones was hidden or published. */
+  default void hidingChanged(Name apex) {}
+
+  /** The origin's zone list has come, and its claims say so. */
+  default void listed(String origin) {}
+
+  /** The island has found out that it ran before it was formed, and has forgotten its serials. */
+  default void formedAgain() {}
+
+  /** An operator has adopted the origin's side of its forks, or its new epoch. */
+  default void adopted(String origin) {}
+
+  /**
+   * An operator has ordered the origin's zones shown as they are held, as if confirmed at this
+   * time.
+   */
+  default void servedStale(String origin, long time) {}
+}

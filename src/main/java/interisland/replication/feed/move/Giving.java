@@ -1,0 +1,165 @@
+package interisland.replication.feed.move;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.federation.Title;
+import interisland.origin.serial.Ceiling;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.suffixes.OwnSuffixes;
+import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.registry.Papers;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.wire.Context;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Signs over the suffixes that this island holds and an authority has offered to another. */
+public record Giving(Context context, Registry registry) {
+  /**
+   * The next deed to sign, if any. Longer suffixes go first, so that the deed of a shorter one
+   * leaves them out. It changes nothing.
+   */
+  public @Nullable Deed due() {
+    List<Title> offered = registry.topology().offered();
+    for (Title title : offered) {
+      Name suffix = title.suffix();
+      if (isReady(title)
+          && offered.stream()
+              .allMatch(other -> !isBelow(other.suffix(), suffix) || isReady(other))) {
+        return deed(title);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isBelow(Name name, Name suffix) {
+    return name.isWithin(suffix) && !name.equals(suffix);
+  }
+
+  /** An island that may have forgotten orders about these names has nothing sure to hand over. */
+  private boolean isReady(Title title) {
+    OwnSuffixes suffixes = context.suffixes();
+    String taker = requireNonNull(title.newestOffer()).taker();
+    return registry.topology().isIsland(taker)
+        && context.directory().keyring().knows(taker)
+        && !suffixes.awaitsResume(title.suffix())
+        && suffixes.awaiting().stream().noneMatch(goesWith(title.suffix()));
+  }
+
+  private Deed deed(Title title) {
+    Title.Offer offer = requireNonNull(title.newestOffer());
+    Deed held = requireNonNull(registry.topology().deeds().of(title.suffix()));
+    long since = offer.taker().equals(context.island()) ? held.since() : offer.generation();
+    return new Deed(title.suffix(), offer.generation(), since, offer.taker(), context.island());
+  }
+
+  /** Signs the deed that is {@link #due}, and says whether there was one. Only in a command. */
+  public boolean sign(Hiding hiding) {
+    Deed deed = due();
+    if (deed != null && deed.holder().equals(context.island())) {
+      context.directory().convey(deed, new byte[0]);
+    } else if (deed != null) {
+      List<Zone> leaving = currentZones(goesWith(deed.suffix()));
+      context.directory().convey(deed, papers(deed.suffix(), hiding));
+      leaving.forEach(zone -> registry.tenures.state.handedOver.add(zone.apex()));
+    }
+    return deed != null;
+  }
+
+  private byte[] papers(Name suffix, Hiding hiding) {
+    Predicate<Name> goes = goesWith(suffix);
+    OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
+    // A local zone may go on from the serials of one that was published at its apex.
+    Stream.concat(serials.removed().stream(), context.suffixes().local().all())
+        .filter(goes)
+        .forEach(apex -> promises.put(apex, null));
+    for (Zone zone : currentZones(goes)) {
+      promises.put(
+          zone.apex(),
+          zone.whole()
+              ? new Papers.Promise(Papers.brief(zone.head().digest()), context.island())
+              : Papers.Promise.ANY);
+    }
+    registry
+        .tenures
+        .awaited()
+        .forEach(
+            (apex, promise) -> {
+              if (goes.test(apex)) {
+                promises.put(apex, promise);
+              }
+            });
+    if (promises.get(suffix) == null && cutsZone(suffix, promises.isEmpty())) {
+      promises.put(suffix, Papers.Promise.partOfZoneAt(context.island()));
+    }
+    List<Papers.Apex> apexes = new ArrayList<>();
+    promises.forEach(
+        (apex, promise) -> apexes.add(new Papers.Apex(apex, promise, ceiling(serials, apex))));
+    byte[] papers =
+        new Papers(
+                context.suffixes().awaitsPublish(suffix)
+                    || context.suffixes().closed().stream().anyMatch(goes),
+                hiding.patternsWithin(suffix).stream()
+                    .filter(each -> goes.test(each.base()))
+                    .toList(),
+                apexes)
+            .toBytes();
+    return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  /**
+   * Whether the suffix takes names from a zone that stays here, so that they need a new one. Where
+   * no zone goes with it, the names that were denied count too.
+   */
+  private boolean cutsZone(Name suffix, boolean alone) {
+    Deeds deeds = registry.topology().deeds();
+    Zones zones = context.editor().snapshot();
+    Zone above = zones.enclosing(suffix);
+    while (above != null
+        && context.suffixes().local().has(above.apex())
+        && !above.apex().isRoot()) {
+      above = zones.enclosing(above.apex().parent());
+    }
+    return above != null
+        && above.whole()
+        && isCurrent(above)
+        && Objects.equals(deeds.of(above.apex()), deeds.of(suffix))
+        && (alone || requireNonNull(above.verdict(suffix)).kind() != Verdict.Kind.ABSENT);
+  }
+
+  private boolean isCurrent(Zone zone) {
+    return context.isHeldByDeed(zone) && !context.suffixes().isOutdated(zone.apex());
+  }
+
+  private List<Zone> currentZones(Predicate<Name> goes) {
+    return context.editor().snapshot().all().stream()
+        .filter(zone -> isCurrent(zone) && goes.test(zone.apex()))
+        .toList();
+  }
+
+  private @Nullable Ceiling ceiling(OwnSerials serials, Name apex) {
+    Zone zone = context.zone(apex);
+    boolean numbered = (zone != null && zone.soa() != null) || serials.lastSerial(apex).isPresent();
+    return numbered ? serials.handOver(apex) : null;
+  }
+
+  /** The names that a deed of this suffix would govern. */
+  private Predicate<Name> goesWith(Name suffix) {
+    Deeds deeds = registry.topology().deeds();
+    Deed held = deeds.of(suffix);
+    return name -> name.isWithin(suffix) && requireNonNull(deeds.of(name)).equals(held);
+  }
+}

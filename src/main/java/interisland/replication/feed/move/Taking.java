@@ -1,0 +1,175 @@
+package interisland.replication.feed.move;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.MalformedException;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.origin.serial.Ceiling;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
+import interisland.origin.suffixes.OwnSuffixes;
+import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.registry.Papers;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.wire.Context;
+import interisland.zone.Zone;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings this island's own zones in step with the directory's deeds. A zone stays current only
+ * while the island has held its name without a break. It runs only while a command is applied.
+ */
+public record Taking(Context context, Registry registry, Hiding hiding) {
+  /** Says whether any deed has changed or has come with papers. */
+  public boolean follow() {
+    Tenures tenures = registry.tenures;
+    Deeds before = tenures.deeds();
+    Deeds after = registry.topology().deeds();
+    boolean founding = tenures.isUnfounded();
+    if (!tenures.adopt(after) && !context.directory().hasPapers()) {
+      return false;
+    }
+    Map<Deed, byte[]> papers = context.directory().takePapers();
+    if (!founding) {
+      outdateLostZones(before, after);
+    }
+    SortedSet<Name> suffixes = new TreeSet<>();
+    Stream.concat(before.all().stream(), after.all().stream())
+        .forEach(deed -> suffixes.add(deed.suffix()));
+    for (Name suffix : suffixes) {
+      Deed old = before.of(suffix);
+      Deed deed = after.of(suffix);
+      if (deed != null && deed.holder().equals(context.island())) {
+        if (founding && deed.generation() == 0) {
+          continue; // a founder's suffix is open, or awaits resume
+        }
+        byte[] sealed = deed.suffix().equals(suffix) ? papers.get(deed) : null;
+        take(suffix, old, deed, sealed == null ? null : read(suffix, sealed));
+      } else if (deed != null && old != null && !deed.continues(old)) {
+        tenures.awaitList(suffix);
+      }
+    }
+    return true;
+  }
+
+  private void outdateLostZones(Deeds before, Deeds after) {
+    for (Zone zone : context.editor().snapshot().all()) {
+      if (context.isHeldByDeed(zone) && !isKept(zone.apex(), before, after)) {
+        registry.tenures.outdate(zone.apex());
+      }
+    }
+    List.copyOf(registry.tenures.awaited().keySet()).stream()
+        .filter(apex -> !isKept(apex, before, after))
+        .forEach(registry.tenures::endWait);
+  }
+
+  private boolean isKept(Name name, Deeds before, Deeds after) {
+    Deed old = before.of(name);
+    Deed deed = after.of(name);
+    return old != null
+        && deed != null
+        && deed.holder().equals(context.island())
+        && deed.continues(old);
+  }
+
+  private static Papers read(Name suffix, byte[] bytes) {
+    try {
+      return Papers.read(bytes);
+    } catch (MalformedException _) {
+      return Papers.unknown(suffix);
+    }
+  }
+
+  private void take(Name suffix, @Nullable Deed old, Deed deed, @Nullable Papers papers) {
+    OwnSuffixes suffixes = context.suffixes();
+    boolean gained = old == null || !deed.continues(old);
+    if (papers != null) {
+      // An island that was formed from an export has had the deed without knowing what it promised.
+      boolean unchecked = !gained && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix);
+      boolean open = inherit(suffix, papers, gained);
+      if (gained || unchecked) {
+        suffixes.arrived(suffix, !open);
+      }
+      papers.apexes().stream()
+          .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
+          .forEach(apex -> await(apex, unchecked));
+    } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
+      suffixes.arrived(suffix, true);
+      if (old != null && !deed.giver().equals(Deed.NOBODY)) {
+        await(Papers.unknown(suffix).apexes().getFirst(), false);
+      }
+    }
+  }
+
+  /** Hides what the giver hid, and says whether the suffix may then be open. */
+  private boolean inherit(Name suffix, Papers papers, boolean gained) {
+    List<ZonePattern> patterns = papers.hidden();
+    // An earlier stay of the suffix may have left patterns here, which later holders withdrew.
+    boolean replaces = gained && !papers.closed();
+    return patterns.stream().allMatch(each -> isConfinedTo(suffix, each))
+        && hiding.inherit(patterns, each -> replaces && isConfinedTo(suffix, each))
+        && !papers.closed();
+  }
+
+  /** Whether a pattern chooses no zone of ours but those under this suffix's own deed. */
+  private boolean isConfinedTo(Name suffix, ZonePattern pattern) {
+    Deeds deeds = registry.topology().deeds();
+    Deed deed = requireNonNull(deeds.at(suffix));
+    return deed.equals(deeds.of(pattern.base()))
+        && context.suffixes().all().stream()
+            .noneMatch(other -> !other.equals(suffix) && pattern.matches(other));
+  }
+
+  /**
+   * With {@code unchecked}, a zone that is here already stays current only if it began as that
+   * version.
+   */
+  private void await(Papers.Apex apex, boolean unchecked) {
+    Name name = apex.name();
+    Zone zone = context.zone(name);
+    boolean own = zone != null && context.isHeldByDeed(zone);
+    Papers.Promise promise = apex.promise();
+    if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, promise))) {
+      return;
+    }
+    OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    if (zone != null
+        && own
+        && promise != null
+        && (promise.matches(zone.head().digest()) || registry.tenures.wasAddedAs(name, promise))
+        && !serials.isBelowFloor(zone)) {
+      // The island has this very version, as when a move is called off.
+      context.suffixes().current(name);
+      registry.tenures.state.handedOver.remove(name);
+      registry.tenures.acknowledge(name, promise);
+      return;
+    }
+    registry.tenures.outdate(name);
+    Ceiling ceiling = apex.ceiling();
+    if (ceiling != null) {
+      boolean hadLocal = context.suffixes().local().everHad(name);
+      serials.takeOver(name, hadLocal ? serials.pastLocal(name, ceiling) : ceiling);
+    }
+    // Names that come back to the zone which they left need no other.
+    if (promise != null && !promise.isPartOfZoneAt(context.island())) {
+      registry.tenures.await(name, promise);
+    }
+  }
+
+  /** A primary or a resolver speaks for its own zone. */
+  private boolean isCheckable(@Nullable Zone zone, Papers.@Nullable Promise promise) {
+    return zone != null
+        && promise != null
+        && !promise.isAny()
+        && SerialGuard.isNumberedBy(context.island(), zone);
+  }
+}

@@ -1,0 +1,216 @@
+package interisland.replication.feed.publish;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.suffixes.LocalApexes;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Follows up changes to what may leave the island: its hidden patterns, and its closed suffixes. It
+ * runs only while a command is applied.
+ */
+public final class Hiding {
+  private final Context context;
+  private final Supplier<Registry> registry;
+  private final Publisher publisher;
+  private final Consumer<Name> changed;
+
+  /**
+   * @param changed hears of each own zone that is hidden or published, or no longer held back
+   */
+  public Hiding(
+      Context context, Supplier<Registry> registry, Publisher publisher, Consumer<Name> changed) {
+    this.context = context;
+    this.registry = registry;
+    this.publisher = publisher;
+    this.changed = changed;
+  }
+
+  /** Follows up a change to the hidden patterns, and says whether there was one. */
+  public boolean announce(List<ZonePattern> before) {
+    Feed own = registry.get().own();
+    Choice old = new Choice(before);
+    for (Zone zone : context.editor().snapshot().all()) {
+      Name apex = zone.apex();
+      if (zone.info().origin().equals(context.island()) && differs(old, apex)) {
+        follow(apex);
+      }
+    }
+    Tenures tenures = registry.get().tenures;
+    if (!tenures.awaited().isEmpty()) {
+      tenures.awaited().keySet().stream().filter(apex -> differs(old, apex)).forEach(this::follow);
+      tenures.changed();
+    }
+    publisher.finishEntry(own);
+    boolean differs = !before.equals(registry.get().settings.hidden);
+    if (differs) {
+      record(before);
+      announceAbsent(old);
+    }
+    return differs;
+  }
+
+  private boolean differs(Choice old, Name apex) {
+    return old.matches(apex) != registry.get().isHidden(apex);
+  }
+
+  /** What other islands may know of a zone has changed. */
+  public void follow(Name apex) {
+    publisher.replaced(registry.get().own(), apex);
+    changed.accept(apex);
+  }
+
+  /** A zone that is not here is hidden too, as a resolver may still know its names. */
+  private void announceAbsent(Choice old) {
+    List<ZonePattern> after = registry.get().settings.hidden;
+    Stream<Name> named =
+        Stream.concat(old.patterns().stream(), after.stream())
+            .filter(each -> old.patterns().contains(each) != after.contains(each))
+            .map(ZonePattern::name)
+            .filter(apex -> !apex.isWildcard());
+    Stream<Name> removed =
+        new OwnSerials(context.replica(), context.ledger())
+            .removed().stream().filter(apex -> differs(old, apex));
+    Stream.concat(named, removed)
+        .distinct()
+        .filter(apex -> context.editor().snapshot().get(apex) == null)
+        .forEach(changed);
+  }
+
+  /** Remembers what has been published, and tells the islands that keep a zone which we forgot. */
+  private void record(List<ZonePattern> before) {
+    Registry.Settings settings = registry.get().settings;
+    SortedMap<String, Long> published = settings.published;
+    before.forEach(pattern -> published.put(pattern.toString(), context.replica().time()));
+    settings.hidden.forEach(pattern -> published.remove(pattern.toString()));
+    while (published.size() > Choice.MAX_PATTERNS) {
+      published.remove(
+          Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
+    }
+    publisher.hid(registry.get().own());
+  }
+
+  /** The patterns that hide anything at or below a suffix, cut down to it. */
+  public List<ZonePattern> patternsWithin(Name suffix) {
+    List<ZonePattern> within = new ArrayList<>();
+    for (ZonePattern pattern : registry.get().settings.hidden) {
+      if (pattern.base().isWithin(suffix)) {
+        within.add(pattern);
+      } else if (pattern.matches(suffix)) {
+        within.add(new ZonePattern(suffix));
+        within.add(ZonePattern.below(suffix));
+      }
+    }
+    return new Choice(within).patterns();
+  }
+
+  /**
+   * Hides what a suffix's last island did, in place of the outdated patterns. Returns false, and
+   * does nothing, if that is too many.
+   */
+  public boolean inherit(List<ZonePattern> patterns, Predicate<ZonePattern> outdated) {
+    List<ZonePattern> before = registry.get().settings.hidden;
+    List<ZonePattern> after =
+        Stream.concat(before.stream().filter(outdated.negate()), patterns.stream())
+            .distinct()
+            .toList();
+    if (after.size() > Choice.MAX_PATTERNS) {
+      return false;
+    }
+    registry.get().hide(after);
+    var _ = announce(before);
+    return true;
+  }
+
+  /**
+   * The closed suffixes that an order to publish names. It refuses one that is a hidden pattern
+   * too, since a repeat of the order would then withdraw the pattern.
+   */
+  public List<Name> closedAmong(List<ZonePattern> patterns) {
+    List<Name> closed =
+        patterns.stream()
+            .map(ZonePattern::name)
+            .filter(context.suffixes().closed()::contains)
+            .toList();
+    for (Name suffix : closed) {
+      if (registry.get().settings.hidden.contains(new ZonePattern(suffix))) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s is both a closed suffix and a hidden pattern. `interisland publish --suffix %1$s` opens the suffix, and keeps that zone hidden"
+                .formatted(suffix));
+      }
+    }
+    return closed;
+  }
+
+  /** Whether the pattern names a local zone that was removed, and is no hidden pattern. */
+  public boolean isOnlyRemovedLocal(ZonePattern pattern) {
+    return context.suffixes().local().awaitsPublish(pattern.name())
+        && !registry.get().settings.hidden.contains(pattern);
+  }
+
+  /**
+   * Lets the resolver tell the names of any removed local zones among these, and says if any is.
+   */
+  public boolean publishRemovedLocal(List<Name> apexes) {
+    LocalApexes local = context.suffixes().local();
+    List<Name> removed = apexes.stream().filter(local::awaitsPublish).distinct().toList();
+    removed.forEach(local::publish);
+    removed.stream().filter(apex -> context.zone(apex) == null).forEach(changed);
+    return !removed.isEmpty();
+  }
+
+  /** Opens those of our suffixes that are closed, and says whether any was. */
+  public boolean open(List<Name> suffixes) {
+    for (Name suffix : suffixes) {
+      context.suffixes().require(suffix);
+    }
+    List<Name> closed = suffixes.stream().filter(context.suffixes()::awaitsPublish).toList();
+    closed.forEach(context.suffixes()::open);
+    return !closed.isEmpty();
+  }
+
+  /**
+   * Brings the claims, the list and the replies in step, once suffixes have been opened or closed.
+   */
+  public void followSuffixes() {
+    Registry.Settings settings = registry.get().settings;
+    if (settings.suffixesFollowed != context.suffixes().version()) {
+      relist();
+    }
+  }
+
+  /** Brings the list and the replies in step with all that may leave. */
+  public void relist() {
+    Registry.Settings settings = registry.get().settings;
+    settings.suffixesFollowed = context.suffixes().version();
+    registry.get().claims.reviewSoon();
+    Feed own = registry.get().own();
+    SortedSet<Name> apexes = new TreeSet<>(context.suffixes().all());
+    apexes.addAll(context.suffixes().awaiting());
+    apexes.addAll(registry.get().tenures.awaited().keySet());
+    own.catalog.all().forEach(listing -> apexes.add(listing.apex()));
+    context.editor().snapshot().all().stream()
+        .filter(zone -> zone.info().origin().equals(context.island()))
+        .forEach(zone -> apexes.add(zone.apex()));
+    apexes.stream().filter(apex -> publisher.isMislisted(own, apex)).forEach(this::follow);
+  }
+}

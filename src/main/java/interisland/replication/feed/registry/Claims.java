@@ -1,0 +1,284 @@
+package interisland.replication.feed.registry;
+
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.federation.Excerpt;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedTopology;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.ListedDeeds;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.LocalZones;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the {@linkplain Claim claims} that lookups read, from the deeds, the origins' lists and
+ * the awaited zones. Names whose deed and list disagree get an awaited claim, so they miss. The
+ * claims follow from the state alone, so working them out once more changes nothing.
+ */
+public final class Claims {
+  private final Context context;
+  private final Registry registry;
+  private final FeedListener listener;
+
+  /** What the present log entry has made due. */
+  private boolean reviewDue;
+
+  private boolean reassignmentDue;
+
+  Claims(Context context, Registry registry, FeedListener listener) {
+    this.context = context;
+    this.registry = registry;
+    this.listener = listener;
+  }
+
+  public void reviewSoon() {
+    reviewDue = true;
+  }
+
+  void reassignSoon() {
+    reviewDue = true;
+    reassignmentDue = true;
+  }
+
+  /** See {@link Moves#keeps}. */
+  boolean keeps(@Nullable Zone zone) {
+    return registry.moves.keeps(zone);
+  }
+
+  /**
+   * Whether a replica holds its place against another origin's zone, until its own feed drops it.
+   */
+  boolean isTaken(@Nullable Zone zone) {
+    Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
+    return keeps(zone) || (zone != null && feed != null && feed.forks.isWithdrawn(zone.apex()));
+  }
+
+  /** Whether an origin's list may answer and deny a name. */
+  boolean speaksFor(Feed feed, Name name) {
+    Deed deed = registry.tenures.deeds().of(name);
+    ListedDeeds listed = feed.deeds.get();
+    return deed != null
+        && deed.holder().equals(feed.origin)
+        && registry.topology().isIsland(feed.origin)
+        && (listed == null ? !feed.listed() || deed.since() == 0 : listed.speaksFor(name, deed));
+  }
+
+  /** Shows the claims if they may have changed, and moves the replicas that have to follow. */
+  public void review(Replicas replicas, Serving serving) {
+    while (reviewDue) {
+      reviewOnce(replicas, serving);
+    }
+  }
+
+  private void reviewOnce(Replicas replicas, Serving serving) {
+    reviewDue = false;
+    registry.tenures.state.unlisted.removeIf(name -> !lacksListedDeeds(name));
+    Zones before = context.editor().snapshot();
+    Map<Name, Claim> claims = claims(before);
+    SortedSet<Name> changed = new TreeSet<>();
+    Set<Claim> old = new HashSet<>(before.claims());
+    Stream.concat(
+            old.stream().filter(claim -> !claim.equals(claims.get(claim.suffix()))),
+            claims.values().stream().filter(claim -> !old.contains(claim)))
+        .forEach(claim -> changed.add(claim.suffix()));
+    if (!changed.isEmpty()) {
+      context
+          .editor()
+          .setClaims(claims.values().stream().sorted(Comparator.comparing(Claim::suffix)).toList());
+    }
+    Zones after = context.editor().snapshot();
+    seekSitesBelowLocalZones(claims.values());
+    if (reassignmentDue
+        || changed.stream()
+            .anyMatch(
+                name -> isAwaitedFromAnother(before, name) != isAwaitedFromAnother(after, name))) {
+      reassignmentDue = false;
+      registry.moves.reassign(replicas, serving);
+    }
+    Set<Name> wereAreas =
+        old.stream()
+            .filter(claim -> claim.state() == Claim.State.AREA)
+            .map(Claim::suffix)
+            .collect(Collectors.toSet());
+    for (Name name : changed) {
+      Claim was = before.claim(name);
+      // With an excerpt, a name that is newly awaited may be an unknown site's. Its tickets must
+      // ask.
+      boolean wakes =
+          (was != null && was.awaited())
+              || wereAreas.contains(name)
+              || (registry.topology().federation.excerpt() != null
+                  && isAwaitedFromAnother(after, name));
+      if (wakes && context.zone(name) == null) {
+        listener.zoneChanged(name);
+      }
+      if (isOurs(was) || isOurs(after.claim(name))) {
+        listener.hidingChanged(name); // a zone of ours above it may now say more or less
+      }
+    }
+  }
+
+  /**
+   * A local zone ends at each suffix below it. An excerpt shows those only as marks in their
+   * holder's list, which go when that suffix moves, so the sites are asked for too. Nobody is told
+   * the local zone's name.
+   */
+  private void seekSitesBelowLocalZones(Collection<Claim> claims) {
+    FeedTopology topology = registry.topology();
+    if (topology.federation.excerpt() == null) {
+      return;
+    }
+    for (Name apex : context.suffixes().local().all().toList()) {
+      String holder = topology.owner(apex);
+      if (holder != null && !registry.feeds.containsKey(holder)) {
+        registry.follow(holder);
+      }
+      claims.stream()
+          .filter(claim -> claim.state() == Claim.State.AWAITED)
+          .map(Claim::suffix)
+          .filter(suffix -> suffix.isWithin(apex) && !suffix.equals(apex))
+          .sorted()
+          .forEach(context.directory()::inquire);
+    }
+  }
+
+  private boolean isOurs(@Nullable Claim claim) {
+    return claim != null && claim.island().equals(context.island());
+  }
+
+  private boolean isAwaitedFromAnother(Zones zones, Name name) {
+    Claim claim = zones.claim(name);
+    return claim != null && claim.awaited() && !isOurs(claim);
+  }
+
+  private boolean lacksListedDeeds(Name name) {
+    Deed deed = registry.tenures.deeds().of(name);
+    if (deed == null || deed.holder().equals(context.island())) {
+      return false;
+    }
+    Feed feed = registry.feeds.get(deed.holder());
+    // No list without deeds speaks for a later generation, so only generation 0 needs this.
+    return deed.since() == 0 && (feed == null || feed.deeds.get() == null);
+  }
+
+  private Map<Name, Claim> claims(Zones before) {
+    Tenures tenures = registry.tenures;
+    Deeds deeds = tenures.deeds();
+    NavigableSet<Name> bounds = new TreeSet<>(tenures.awaited().keySet());
+    bounds.addAll(tenures.state.unlisted);
+    bounds.addAll(context.suffixes().awaiting());
+    deeds.all().forEach(deed -> bounds.add(deed.suffix()));
+    for (Feed feed : registry.feeds.values()) {
+      ListedDeeds listed = feed.deeds.get();
+      if (!feed.own && listed != null) {
+        listed.entries().keySet().stream()
+            .filter(suffix -> feed.origin.equals(deeds.holder(suffix)))
+            .forEach(bounds::add);
+      }
+    }
+    Map<Name, Claim> claims = new HashMap<>();
+    for (Name name : bounds.stream().sorted(Comparator.comparingInt(Name::length)).toList()) {
+      Deed deed = deeds.of(name);
+      Claim above = Deeds.nearest(name, claims::get);
+      Claim claim = deed == null ? null : claim(name, deed, above, before);
+      if (claim != null && !isInner(claim, above)) {
+        claims.put(name, claim);
+      }
+    }
+    claims.putAll(areas(claims));
+    return claims;
+  }
+
+  /**
+   * The claims that stand in for the sites which an excerpt of the directory leaves out. Under
+   * another claim they are needed only until its list has come, since that marks those sites.
+   */
+  private Map<Name, Claim> areas(Map<Name, Claim> held) {
+    FeedTopology topology = registry.topology();
+    Excerpt excerpt = topology.federation.excerpt();
+    Map<Name, Claim> areas = new HashMap<>();
+    if (excerpt == null) {
+      return areas;
+    }
+    String hub = topology.nearestAuthority();
+    for (Name name : context.directory().answered()) {
+      if (Deeds.nearest(name, held::get) == null) {
+        areas.put(name, new Claim(name, hub, Claim.State.VACANT));
+      }
+    }
+    for (Name area : excerpt.areas()) {
+      Claim above = Deeds.nearest(area, held::get);
+      if (above == null || (!above.listed() && !held.containsKey(area))) {
+        areas.put(area, new Claim(area, above == null ? hub : above.island(), Claim.State.AREA));
+      }
+    }
+    return areas;
+  }
+
+  private @Nullable Claim claim(Name name, Deed deed, @Nullable Claim above, Zones before) {
+    String holder = deed.holder();
+    if (!registry.topology().isIsland(holder)) {
+      // The island above may not deny these names until an authority has given them to it.
+      return above == null ? null : Claim.awaited(name, Claim.NOBODY);
+    }
+    Feed feed = registry.feeds.get(holder);
+    if (holder.equals(context.island())) {
+      return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsResume(name)
+          ? Claim.awaited(name, holder)
+          : new Claim(name, holder, true);
+    }
+    if (registry.tenures.state.unlisted.contains(name)) {
+      return Claim.awaited(name, holder);
+    }
+    if (feed == null || !feed.listed()) {
+      return new Claim(name, holder, false);
+    }
+    // A long list's deeds are known before its zones are.
+    boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
+    if (entering || !speaksFor(feed, name)) {
+      return Claim.awaited(name, holder);
+    }
+    ListedDeeds listed = feed.deeds.get();
+    boolean merged = listed != null && listed.isMerged(name);
+    return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
+  }
+
+  /**
+   * A suffix within another of the same island bars no zone above, once its zones are known. A
+   * catch-all does not count while the island's entry lists the suffix: its zone is usually a
+   * resolver's, and would deny our names.
+   */
+  private boolean isInner(Claim claim, @Nullable Claim above) {
+    if (above == null
+        || !claim.listed()
+        || !above.listed()
+        || !claim.island().equals(above.island())) {
+      return false;
+    }
+    Deeds wishes = registry.topology().wishes();
+    return wishes.at(claim.suffix()) == null || hasOuter(claim.suffix());
+  }
+
+  private boolean hasOuter(Name suffix) {
+    Deeds deeds = registry.tenures.deeds();
+    return Stream.iterate(deeds.above(suffix), Objects::nonNull, deed -> deeds.above(deed.suffix()))
+        .anyMatch(outer -> !LocalZones.CATCH_ALLS.contains(outer.suffix()));
+  }
+}

@@ -1,0 +1,267 @@
+package interisland.replication.feed.registry;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Listing;
+import interisland.zone.Zone;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the replicas in step when a suffix changes hands. A replica is no longer shown once its
+ * origin's list does not speak for it, and goes unless it is {@linkplain #keeps kept}. An own zone
+ * is <em>ceded</em>: it may be the only copy, so it stays, unserved, until the new origin has that
+ * very version, or an operator removes it. The state loop owns it.
+ */
+public final class Moves {
+  /** Our own zones under another island's deed. This follows from the zones and the deeds. */
+  private final NavigableSet<Name> ceded = new TreeSet<>();
+
+  /** The ceded and local zones that were replaced or removed in this log entry. */
+  private final SortedSet<Name> vacated = new TreeSet<>();
+
+  private final Context context;
+  private final Registry registry;
+  private final FeedListener listener;
+
+  Moves(Context context, Registry registry, FeedListener listener) {
+    this.listener = listener;
+    this.context = context;
+    this.registry = registry;
+    findCeded();
+  }
+
+  private void findCeded() {
+    ceded.clear();
+    context.suffixes().outdatedZones().stream().filter(apex -> !isOurs(apex)).forEach(ceded::add);
+  }
+
+  private boolean isOurs(Name name) {
+    return context.island().equals(registry.tenures.deeds().holder(name));
+  }
+
+  boolean hasCededZoneOver(Name name) {
+    return !ceded.isEmpty()
+        && Deeds.nearest(name, apex -> ceded.contains(apex) ? apex : null) != null;
+  }
+
+  /** After deeds or lists changed: zones that an origin lost go first, and then the gained come. */
+  void reassign(Replicas replicas, Serving serving) {
+    findCeded();
+    for (Name apex : ceded) {
+      String holder = registry.tenures.deeds().holder(apex);
+      if (holder != null && registry.topology().isIsland(holder)) {
+        registry.follow(holder);
+      }
+    }
+    for (boolean gaining : new boolean[] {false, true}) {
+      for (Feed feed : registry.all()) {
+        if (!feed.own
+            && feed.catalog.all().stream()
+                .anyMatch(listing -> isMisplaced(replicas, feed, listing, gaining))) {
+          feed.endSession();
+          replicas.placeAll(feed);
+        }
+      }
+    }
+    dropUnlisted(replicas);
+    // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
+    for (Feed feed : registry.all()) {
+      List<Listing> listings = feed.catalog.all();
+      feed.served().stream()
+          .filter(subscriber -> !subscriber.state.opening)
+          .forEach(
+              subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
+    }
+    listener.suffixesMoved();
+  }
+
+  /** A reply can bring a partial replica before any list has named it. */
+  private void dropUnlisted(Replicas replicas) {
+    for (Zone zone : context.editor().snapshot().all()) {
+      Feed feed = registry.find(zone.info().origin());
+      if (feed == null || feed.own) {
+        continue;
+      }
+      Listing listing = feed.catalog.get(zone.apex());
+      if (!registry.claims.speaksFor(feed, zone.apex())) {
+        if (keeps(zone)) {
+          replicas.withdraw(feed, zone.apex());
+        } else {
+          replicas.remove(feed, zone.apex());
+        }
+      } else if (listing != null && feed.forks.isWithdrawn(zone.apex())) {
+        replicas.place(feed, listing);
+      }
+    }
+  }
+
+  /**
+   * Whether a replica stays, unshown, though its suffix has left its origin. That origin may have
+   * gone back in time, so that a whole replica is the only copy of some changes. A deed does not
+   * show that. The origin's next list does, and leaves it together with the deed.
+   */
+  boolean keeps(@Nullable Zone zone) {
+    Feed feed = zone == null || !zone.whole() ? null : registry.feeds.get(zone.info().origin());
+    if (zone == null || feed == null || feed.own) {
+      return false;
+    }
+    Name apex = zone.apex();
+    Listing listing = feed.catalog.get(apex);
+    if (listing == null || feed.held(listing.id()) == null) {
+      return feed.isSetAside(apex);
+    }
+    if (feed.forks.hasNumber(listing.id())) {
+      return !feed.refills.isOrdered(listing.id());
+    }
+    // A restored island's replica is only its backup's, and one that the deed names has lost
+    // nothing.
+    Papers.Promise promise = registry.tenures.awaited().get(apex);
+    boolean dispensable =
+        feed.recovery.isUnconfirmed() || (promise != null && promise.matches(zone.head().digest()));
+    return (feed.forks.isWithdrawn(apex) || !dispensable)
+        && registry.topology().isIsland(feed.origin)
+        && (feed.wants(apex) || ZonePattern.anyMatches(registry.settings.patterns, apex));
+  }
+
+  /** Drops the replicas that were kept, once nobody wants them or their origin is gone. */
+  void dropUnwanted(Replicas replicas, Feed feed) {
+    for (Name apex : List.copyOf(feed.forks.withdrawn())) {
+      Listing listing = feed.catalog.get(apex);
+      if (listing != null && !replicas.isEntitled(feed, apex) && !keeps(context.zone(apex))) {
+        replicas.place(feed, listing);
+        feed.endSession();
+      }
+    }
+  }
+
+  private boolean isMisplaced(Replicas replicas, Feed feed, Listing listing, boolean gaining) {
+    boolean entitled = replicas.isEntitled(feed, listing.apex());
+    Zone zone = context.zone(listing.apex());
+    boolean present = zone != null && zone.info().origin().equals(feed.origin);
+    return entitled == gaining
+        && !keeps(zone)
+        && !context.suffixes().local().has(listing.apex())
+        && (entitled ? !present : present || feed.holdings.get(listing.id()) != null);
+  }
+
+  /**
+   * Has an outdated zone removed as soon as its new origin lists it, or now if that origin is this
+   * island. Says whether the zone is outdated.
+   */
+  public boolean release(Name apex) {
+    Zone zone = context.suffixes().isOutdated(apex) ? context.zone(apex) : null;
+    if (zone != null && registry.tenures.isUnpromised(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("no deed names this version of %s, so it may have the only copy of some updates."
+                  + " `zone export` it, see that the zone which replaces it has them, and then remove it with --force")
+              .formatted(apex));
+    } else if (zone != null && isOurs(apex) && !isSuperseded(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("the suffix of %s has come back without that zone, so this may be its only copy."
+                  + " `zone export` it if you need it, and then remove it with --force")
+              .formatted(apex));
+    } else if (zone != null && isOurs(apex)) {
+      new OwnSerials(context.replica(), context.ledger()).end(zone);
+    } else if (zone != null) {
+      registry.tenures.state.released.add(apex);
+    }
+    return zone != null;
+  }
+
+  /** Removes a ceded zone of which its holder has the very version. One from a primary stays. */
+  public void received(String island, Control.Received receipt) {
+    Name apex = receipt.apex();
+    Zone zone = ceded.contains(apex) ? context.zone(apex) : null;
+    Deed deed = registry.tenures.deeds().of(apex);
+    if (zone != null
+        && deed != null
+        && deed.holder().equals(island)
+        && deed.since() == receipt.since()
+        && SerialGuard.isNumberedBy(context.island(), zone)
+        && Arrays.equals(receipt.digest(), Papers.brief(zone.head().digest()))) {
+      new OwnSerials(context.replica(), context.ledger()).end(zone);
+    }
+  }
+
+  public void replaced(Name apex) {
+    if (ceded.contains(apex)
+        || (context.zone(apex) == null && context.suffixes().local().everHad(apex))) {
+      vacated.add(apex);
+    }
+  }
+
+  /** Removes the released zones that another island is now known to have. */
+  void removeReleased() {
+    SortedSet<Name> released = registry.tenures.state.released;
+    for (Name apex : List.copyOf(released)) {
+      Zone zone = context.zone(apex);
+      boolean outdated = context.suffixes().isOutdated(apex);
+      if (zone != null && outdated && isSuperseded(apex)) {
+        new OwnSerials(context.replica(), context.ledger()).end(zone);
+        released.remove(apex);
+      } else if (!outdated || isOurs(apex)) {
+        released.remove(apex);
+      }
+    }
+  }
+
+  /**
+   * If the suffix has come back with a version that another island keeps, that has replaced ours.
+   */
+  private boolean isSuperseded(Name apex) {
+    if (isOurs(apex)) {
+      Papers.Promise promise = registry.tenures.awaited().get(apex);
+      return promise != null && !promise.keeper().equals(context.island());
+    }
+    Feed feed = holdersFeed(apex);
+    Listing listing = feed == null ? null : feed.catalog.get(apex);
+    return feed != null
+        && listing != null
+        && !listing.hasMoved()
+        && registry.claims.speaksFor(feed, apex);
+  }
+
+  private @Nullable Feed holdersFeed(Name apex) {
+    String holder = registry.tenures.deeds().holder(apex);
+    return holder == null ? null : registry.feeds.get(holder);
+  }
+
+  /**
+   * Gives the place of each ceded zone that has gone to the new origin's zone, if that is listed.
+   */
+  void finishEntry(Replicas replicas) {
+    while (!vacated.isEmpty()) {
+      Name apex = vacated.removeFirst();
+      // The new origin's replica may have come in the same entry as the removal.
+      Zone zone = context.zone(apex);
+      if (zone != null && zone.info().origin().equals(context.island())) {
+        continue;
+      }
+      ceded.remove(apex);
+      Feed feed = holdersFeed(apex);
+      Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
+      if (feed != null && listing != null) {
+        replicas.place(registry.follow(feed.origin), listing);
+        if (feed.wants(apex)) {
+          feed.endSession();
+        }
+      }
+    }
+  }
+}

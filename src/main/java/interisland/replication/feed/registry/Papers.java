@@ -1,0 +1,84 @@
+package interisland.replication.feed.registry;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Directory;
+import interisland.federation.Deed;
+import interisland.origin.serial.Ceiling;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a deed tells its taker alone. All parties see the length, so it is padded.
+ *
+ * @param closed whether nothing under the suffix may leave until the taker's operator says so
+ * @param hidden the patterns that hide zones under the suffix
+ */
+public record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
+  private static final int DIGEST_BYTES = 16;
+  private static final int LEAST_BYTES = 1024;
+
+  /**
+   * A zone's last version.
+   *
+   * @param digest the {@linkplain #brief start} of its digest, or nothing if any file will do
+   * @param keeper the island that keeps the zone for export
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Promise(byte[] digest, String keeper) {
+    /** For a resolver's zone, or one whose records are not known. */
+    public static final Promise ANY = new Promise(new byte[0], Deed.NOBODY);
+
+    /** For names that were part of a zone which stays at that island. Any zone may take them. */
+    public static Promise partOfZoneAt(String island) {
+      return new Promise(new byte[0], island);
+    }
+
+    public boolean isPartOfZoneAt(String island) {
+      return isAny() && keeper.equals(island);
+    }
+
+    public boolean isAny() {
+      return digest.length == 0;
+    }
+
+    public boolean matches(byte[] wholeDigest) {
+      return !isAny() && Arrays.equals(digest, brief(wholeDigest));
+    }
+  }
+
+  /**
+   * A zone that goes with the suffix, or one that was removed there.
+   *
+   * @param promise null if it was removed
+   * @param ceiling null if it has never had a serial
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
+
+  /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
+  public static Papers unknown(Name suffix) {
+    return new Papers(true, List.of(), List.of(new Apex(suffix, Promise.ANY, null)));
+  }
+
+  public static byte[] brief(byte[] digest) {
+    return Arrays.copyOf(digest, Math.min(digest.length, DIGEST_BYTES));
+  }
+
+  /** The padded bytes, or null if the papers are too long for a deed. */
+  public byte @Nullable [] toBytes() {
+    byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
+    return plain.length > Directory.MAX_PAPERS_BYTES
+        ? null
+        : Arrays.copyOf(plain, Math.max(LEAST_BYTES, Integer.highestOneBit(plain.length - 1) << 1));
+  }
+
+  public static Papers read(byte[] padded) {
+    return Cbor.decode(new ByteReader(padded).sized(), Papers.class);
+  }
+}

@@ -1,0 +1,332 @@
+package interisland.replication.feed.registry;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Excerpt;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.model.FeedTopology;
+import interisland.replication.feed.model.Lineages;
+import interisland.replication.feed.state.FeedRow;
+import interisland.replication.feed.wire.Choice;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feeds that an island follows or serves, kept in step with the federation, its own patterns
+ * and its subscribers'. The state loop owns it, and a reload replaces it.
+ */
+public final class Registry {
+  /** What is not about any one origin. It is saved whole at each checkpoint. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  public static final class Settings {
+    public List<ZonePattern> patterns = List.of();
+
+    /** Our zones that never leave the island. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<ZonePattern> hidden = List.of();
+
+    /** When each pattern that is no longer hidden was published. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<String, Long> published = new TreeMap<>();
+
+    /** The version of the own suffixes that the list and the replies are in step with. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public long suffixesFollowed;
+
+    Tenures.State tenures = new Tenures.State();
+    public long restoredAt;
+
+    /** Whether the island was formed as a new one, and no other has shown that it ran before. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean firstLife;
+
+    /** The own zones whose serials the operator chose at the last restore. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedSet<Name> chosenSerials = new TreeSet<>();
+
+    /** The islands that have said since then which serials they held. Null if there was none. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public @Nullable SortedSet<String> serialsHeard;
+
+    public List<Orphan> orphans = new ArrayList<>();
+  }
+
+  /** A session that a restore or a founding ended, of which its island has not been told. */
+  public record Orphan(String island, String origin, long session) {}
+
+  public final Settings settings;
+  public final Lineages lineages;
+  public final Tenures tenures;
+  public final Claims claims;
+  public final Moves moves;
+
+  /**
+   * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
+   */
+  public final NavigableMap<String, Feed> feeds = new TreeMap<>();
+
+  /** The feeds that may have changed in this log entry, and since the last flush. */
+  private final SortedMap<String, Feed> inEntry = new TreeMap<>();
+
+  private final SortedMap<String, Feed> unsaved = new TreeMap<>();
+  private Choice hidden;
+  private final Context context;
+  private final Serving serving;
+  private @Nullable FeedTopology topology;
+
+  /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
+  private @Nullable Federation reconciled;
+
+  /** The topology as the last log entry left it. */
+  private @Nullable FeedTopology previous;
+
+  private final SortedSet<String> unreconciled = new TreeSet<>();
+
+  public Registry(Context context, Serving serving, FeedListener listener) {
+    this.serving = serving;
+    this.context = context;
+    byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
+    settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
+    hidden = new Choice(settings.hidden);
+    lineages = new Lineages(context.store());
+    SortedMap<String, FeedRow> rows = new TreeMap<>();
+    byte[] prefix = FeedTable.FEEDS.key().toBytes();
+    context
+        .store()
+        .scanPrefix(
+            prefix,
+            (key, value) -> {
+              String origin =
+                  new ByteReader(Arrays.copyOfRange(key, prefix.length, key.length)).text();
+              rows.put(origin, Cbor.decode(value, FeedRow.class));
+              return true;
+            });
+    rows.forEach((origin, row) -> feeds.put(origin, new Feed(context, lineages, origin, row)));
+    tenures = new Tenures(context, this, settings.tenures);
+    claims = new Claims(context, this, listener);
+    moves = new Moves(context, this, listener);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public // comparing whole plans on every log entry would be slow
+  FeedTopology topology() {
+    Federation federation = context.directory().federation();
+    if (topology == null || topology.federation != federation) {
+      topology = new FeedTopology(federation, context.directory().routes(), context.island());
+    }
+    return topology;
+  }
+
+  public Feed own() {
+    return follow(context.island());
+  }
+
+  public Feed follow(String origin) {
+    Feed feed = feeds.get(origin);
+    if (feed == null) {
+      feed = new Feed(context, lineages, origin, new FeedRow());
+      if (settings.restoredAt != 0) {
+        feed.recovery.begin(settings.restoredAt);
+      }
+      feeds.put(origin, feed);
+      unreconciled.add(origin);
+    }
+    inEntry.put(origin, feed);
+    return feed;
+  }
+
+  public @Nullable Feed find(String origin) {
+    return feeds.containsKey(origin) ? follow(origin) : null;
+  }
+
+  public Collection<Feed> all() {
+    inEntry.putAll(feeds);
+    return feeds.values();
+  }
+
+  /** Ends a log entry, and gives the feeds that it may have changed. */
+  public List<Feed> takeChanged() {
+    List<Feed> changed = List.copyOf(inEntry.values());
+    unsaved.putAll(inEntry);
+    inEntry.clear();
+    return changed;
+  }
+
+  public boolean isHidden(Name apex) {
+    return !settings.hidden.isEmpty() && hidden.matches(apex);
+  }
+
+  public void hide(List<ZonePattern> patterns) {
+    if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example.");
+    }
+    hidden = new Choice(patterns);
+    settings.hidden = hidden.patterns();
+  }
+
+  /** Notes that a feed's subscribers or their patterns changed. */
+  public void changed(String origin) {
+    unreconciled.add(origin);
+  }
+
+  public void choose(List<ZonePattern> patterns) {
+    if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
+      throw new Refusal(
+          Refusal.Reason.TOO_MANY,
+          "an island may subscribe to at most "
+              + Choice.MAX_PATTERNS
+              + " patterns: use one such as *.example.");
+    }
+    settings.patterns = new Choice(patterns).patterns();
+    reconciled = null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public // as in topology()
+  void reconcile(Replicas replicas) {
+    if (reconciled != topology().federation) {
+      claims.reviewSoon();
+    }
+    claims.review(replicas, serving);
+    moves.removeReleased();
+    moves.finishEntry(replicas);
+    inEntry.values().forEach(this::dropPlaceholders);
+    FeedTopology now = topology();
+    if (reconciled == now.federation && unreconciled.isEmpty()) {
+      return;
+    }
+    SortedMap<String, List<ZonePattern>> ours = now.byOrigin(settings.patterns);
+    if (reconciled != now.federation) {
+      reconciled = now.federation;
+      notePlan();
+      ours.keySet().forEach(this::follow);
+      unreconciled.addAll(feeds.keySet());
+    }
+
+    for (String origin : unreconciled) {
+      Feed feed = follow(origin);
+      for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
+        if (!now.isIsland(subscriber.island)) {
+          serving.standIns.lost(feed, subscriber);
+          feed.dropSubscriber(subscriber.island);
+        }
+      }
+      noteKeys(feed, now.party(origin));
+      if (!feed.own) {
+        moves.dropUnwanted(replicas, feed);
+        rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);
+      }
+    }
+    unreconciled.clear();
+    claims.review(replicas, serving); // a replica that nobody wants now may have freed a place
+  }
+
+  /** A site must know the sites that it subscribes to, and those that a local zone would deny. */
+  public void watchSites() {
+    Excerpt excerpt = topology().federation.excerpt();
+    if (excerpt != null) {
+      Stream<Name> covered =
+          excerpt.areas().stream()
+              .filter(area -> context.suffixes().local().all().anyMatch(area::isWithin));
+      context
+          .directory()
+          .watch(
+              Stream.concat(settings.patterns.stream(), covered.map(ZonePattern::below)).toList());
+    }
+  }
+
+  /** After a reload, and after each log entry that may have changed the plan. */
+  public void notePlan() {
+    FeedTopology before = previous;
+    previous = topology();
+    if (before != null && !before.hasSameWays(previous)) {
+      all().forEach(feed -> serving.standIns.replanned(feed, before));
+    }
+  }
+
+  /** Ends what only stood in for subscribers, once it has done its job. */
+  private void dropPlaceholders(Feed feed) {
+    if (!feed.wanted.inherited().isEmpty()
+        && feed.session.isLive()
+        && !feed.recovery.isUnconfirmed()) {
+      feed.wanted.dropInherited();
+      changed(feed.origin);
+    }
+
+    for (FeedSubscriber spent :
+        feed.subscribers.values().stream()
+            .filter(each -> each.isStandIn() && each.cursors.rows().isEmpty())
+            .toList()) {
+      feed.dropSubscriber(spent.island);
+      changed(feed.origin);
+    }
+  }
+
+  /** Nobody would take a copy that a retired key sealed, so it is made again when one is owed. */
+  private static void noteKeys(Feed feed, @Nullable Party origin) {
+    List<String> keys = origin == null ? List.of() : origin.keys();
+    if (feed.keys.isAnyRetired(keys)) {
+      feed.touched.addAll(feed.copies.dropAllKept());
+    }
+    if (!feed.own && feed.keys.areAllRetired(keys)) {
+      feed.endSession(); // the origin was rebuilt or restored, and may not know of us
+    }
+    feed.keys.see(keys);
+  }
+
+  private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
+    List<ZonePattern> patterns = new ArrayList<>(ours);
+    patterns.addAll(feed.wanted.inherited());
+    String upstream = topology().upstream(feed.origin);
+    feed.subscribers.values().stream()
+        .filter(subscriber -> !subscriber.island.equals(upstream))
+        .forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
+    Choice wanted = new Choice(patterns);
+    if (wanted.patterns().equals(feed.wanted.patterns())) {
+      return;
+    }
+    boolean onlyWider = new HashSet<>(wanted.patterns()).containsAll(feed.wanted.patterns());
+    feed.wanted.choose(wanted);
+    if (onlyWider) {
+      feed.session.widen();
+      if (feed.catalog.all().stream().anyMatch(feed::declines)) {
+        feed.endSession(); // only an opening can tell the upstream not to send it
+      }
+    } else {
+      // Messages on their way may carry zones that we are about to drop.
+      feed.endSession();
+      replicas.placeAll(feed);
+    }
+  }
+
+  public void flush() {
+    context.store().put(FeedTable.SETTINGS.key().toBytes(), Cbor.encode(settings));
+    unsaved.putAll(inEntry);
+    unsaved.values().forEach(Feed::flush);
+    unsaved.clear();
+    lineages.flush();
+  }
+}

@@ -1,0 +1,221 @@
+package interisland.replication.feed.registry;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.base.codec.Cbor;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.zone.Zone;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deeds that this island's zones are in step with, and the zones that a deed has promised it.
+ * Such a zone is <em>awaited</em>: its names miss, here and at other islands, until an operator
+ * adds it or gives it up. The state loop owns it.
+ */
+public final class Tenures {
+  private static final byte[] DEEDS = FeedTable.DEEDS.key().toBytes();
+
+  /** A fleet has many deeds, so they have a row of their own, from the founding on. */
+  private record Adopted(List<Deed> deeds) {}
+
+  /** All else that is stored. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  public static final class State {
+
+    SortedMap<Name, Papers.Promise> awaited = new TreeMap<>();
+
+    /** Other islands' names that have changed hands, and miss until a list has their deed. */
+    SortedSet<Name> unlisted = new TreeSet<>();
+
+    /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
+    public SortedSet<Name> released = new TreeSet<>();
+
+    /** Our outdated zones that are as a deed of ours named them. */
+    public SortedSet<Name> handedOver = new TreeSet<>();
+
+    /** The first digests of the zones that were added under a closed suffix with no promise. */
+    SortedMap<Name, byte[]> addedAs = new TreeMap<>();
+
+    /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
+    public long version;
+  }
+
+  public final State state;
+  private final Context context;
+  private final Registry registry;
+  private Deeds deeds;
+  private boolean founded;
+
+  Tenures(Context context, Registry registry, State state) {
+    this.context = context;
+    this.registry = registry;
+    this.state = state;
+    byte[] saved = context.store().get(DEEDS);
+    founded = saved != null;
+    deeds = new Deeds(saved == null ? List.of() : Cbor.decode(saved, Adopted.class).deeds());
+  }
+
+  public Deeds deeds() {
+    return deeds;
+  }
+
+  public boolean isUnfounded() {
+    return !founded;
+  }
+
+  /** Takes the directory's deeds, and says whether they differ. */
+  @SuppressWarnings("ReferenceEquality")
+  public // comparing all deeds on every log entry would be slow
+  boolean adopt(Deeds latest) {
+    boolean differs = !founded || (latest != deeds && !latest.all().equals(deeds.all()));
+    deeds = latest;
+    if (differs) {
+      founded = true;
+      context.store().put(DEEDS, Cbor.encode(new Adopted(latest.all())));
+      changed();
+      registry.claims.reassignSoon();
+    }
+    return differs;
+  }
+
+  /** Has the claims and the parked requests looked at again. */
+  public void changed() {
+    state.version++;
+    registry.claims.reviewSoon();
+  }
+
+  public SortedMap<Name, Papers.Promise> awaited() {
+    return Collections.unmodifiableSortedMap(state.awaited);
+  }
+
+  public void await(Name apex, Papers.Promise promise) {
+    state.awaited.put(apex, promise);
+    changed();
+  }
+
+  /** Says whether the zone was awaited. */
+  public boolean endWait(Name apex) {
+    boolean awaited = state.awaited.remove(apex) != null;
+    if (awaited) {
+      changed();
+    }
+    return awaited;
+  }
+
+  public void awaitList(Name name) {
+    state.unlisted.add(name);
+  }
+
+  /** A zone has been added or replaced here, from a file, a primary or a resolver. */
+  public void replaced(Name apex) {
+    Papers.Promise promise = state.awaited.get(apex);
+    Zone zone = context.zone(apex);
+    if (zone == null || !context.suffixes().isOutdated(apex)) {
+      state.handedOver.remove(apex); // a restore replaces an outdated zone with itself
+    }
+    state.addedAs.remove(apex);
+    if (zone == null || !isCurrent(zone)) {
+      return;
+    }
+    if (promise != null) {
+      endWait(apex);
+      if (promise.matches(zone.head().digest())) {
+        acknowledge(apex, promise);
+      }
+    } else if (zone.whole() && context.suffixes().awaitsPublish(apex)) {
+      state.addedAs.put(apex, zone.head().digest()); // the deed's papers may be still to come
+    }
+  }
+
+  /** Whether the zone was added as the promised version, whatever has changed in it since. */
+  public boolean wasAddedAs(Name apex, Papers.Promise promise) {
+    byte[] digest = state.addedAs.get(apex);
+    return digest != null && promise.matches(digest);
+  }
+
+  /** Whether an outdated zone may have updates that no deed has named. Only force removes it. */
+  public boolean isUnpromised(Name apex) {
+    return context.suffixes().isOutdated(apex) && !state.handedOver.contains(apex);
+  }
+
+  /** Withholds an own zone. Another island may change it from now on. */
+  public void outdate(Name apex) {
+    state.addedAs.remove(apex);
+    context.suffixes().outdated(apex);
+  }
+
+  /** Tells the island that keeps a zone for export that this one now has that very version. */
+  public void acknowledge(Name apex, Papers.Promise promise) {
+    String keeper = promise.keeper();
+    if (registry.topology().isIsland(keeper) && !keeper.equals(context.island())) {
+      Control.Body receipt =
+          new Control.Received(
+              apex, Objects.requireNonNull(deeds.of(apex)).since(), promise.digest());
+      context.send(keeper, new Control(context.island(), 0, receipt));
+    }
+  }
+
+  private boolean isCurrent(@Nullable Zone zone) {
+    return zone != null
+        && context.isHeldByDeed(zone)
+        && !context.suffixes().isOutdated(zone.apex());
+  }
+
+  /** Whether the name is in an awaited zone that other islands may know of. */
+  public boolean isAwaited(Name name) {
+    if (state.awaited.isEmpty()) {
+      return false;
+    }
+    for (Name apex = name; ; apex = apex.parent()) {
+      boolean awaited = state.awaited.containsKey(apex);
+      if ((awaited || isCurrent(context.zone(apex))) && !registry.isHidden(apex)) {
+        return awaited;
+      }
+      if (deeds.at(apex) != null || apex.isRoot()) {
+        return false;
+      }
+    }
+  }
+
+  /**
+   * Whether the name's suffix has changed hands or is about to, or is a site's that others may not
+   * know, and is not ours. An island that asks us for it then only knows less or more than we do,
+   * and must not be refused.
+   */
+  public boolean isElsewhere(Name name) {
+    String holder = deeds.holder(name);
+    return !context.island().equals(holder)
+        && ((holder != null && context.directory().mayBeUnknown(holder))
+            || registry.topology().hasTitleOver(name)
+            || registry.moves.hasCededZoneOver(name));
+  }
+
+  /** Whether a file is the very version that a deed promised. Refuses another, unless forced. */
+  public boolean isPromised(Name apex, byte[] digest, boolean force) {
+    Papers.Promise promised = state.awaited.get(apex);
+    if (promised == null || promised.isAny()) {
+      return false;
+    }
+    boolean same = promised.matches(digest);
+    if (!same && !force) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this file is not the version of %s that its last island handed over, so it may lack updates."
+                  + " Run `interisland zone export %1$s` there and add that file, or use --force")
+              .formatted(apex));
+    }
+    return same;
+  }
+}
