@@ -55,6 +55,24 @@ class MoveAfterRollbackTest {
     sea.awaitEqual(FARM, luna, mars);
   }
 
+  /** Members would differ if only one that has restarted dropped it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdoptionBeforeEarthsListDropsItAtOnce(boolean restarted) {
+    rollBack.run();
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    sea.run(200_000);
+    moveAheadOfEarthsList();
+    if (restarted) {
+      mars.restart();
+    }
+
+    mars.order(new FeedCommand.Adopt("earth"));
+
+    assertThat(mars.zones().all()).noneMatch(zone -> zone.head().equals(held));
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
   @Test
   void withNoRollbackItGivesWayAsSoonAsEarthsListComes() {
     moveAheadOfEarthsList();

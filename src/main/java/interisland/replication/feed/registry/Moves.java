@@ -137,12 +137,12 @@ public final class Moves {
         && (feed.wants(apex) || ZonePattern.anyMatches(registry.settings.patterns, apex));
   }
 
-  /** Drops the replicas that were kept, once nobody wants them or their origin is gone. */
+  /** Drops the withdrawn replicas that it no longer {@linkplain #keeps keeps}. */
   void dropUnwanted(Replicas replicas, Feed feed) {
     for (Name apex : List.copyOf(feed.forks.withdrawn())) {
       Listing listing = feed.catalog.get(apex);
       if (listing != null && !replicas.isEntitled(feed, apex) && !keeps(context.zone(apex))) {
-        replicas.place(feed, listing);
+        replicas.place(registry.follow(feed.origin), listing);
         feed.endSession();
       }
     }

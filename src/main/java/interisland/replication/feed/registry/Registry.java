@@ -90,6 +90,10 @@ public final class Registry {
   private final SortedMap<String, Feed> inEntry = new TreeMap<>();
 
   private final SortedMap<String, Feed> unsaved = new TreeMap<>();
+
+  /** With {@link #inEntry}, every feed that has a withdrawn replica. */
+  private final SortedMap<String, Feed> withWithdrawn = new TreeMap<>();
+
   private Choice hidden;
   private final Context context;
   private final Serving serving;
@@ -123,6 +127,7 @@ public final class Registry {
               return true;
             });
     rows.forEach((origin, row) -> feeds.put(origin, new Feed(context, lineages, origin, row)));
+    withWithdrawn.putAll(feeds);
     tenures = new Tenures(context, this, settings.tenures);
     claims = new Claims(context, this, listener);
     moves = new Moves(context, this, listener);
@@ -169,6 +174,7 @@ public final class Registry {
   public List<Feed> takeChanged() {
     List<Feed> changed = List.copyOf(inEntry.values());
     unsaved.putAll(inEntry);
+    withWithdrawn.putAll(inEntry);
     inEntry.clear();
     return changed;
   }
@@ -204,9 +210,8 @@ public final class Registry {
     reconciled = null;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public // as in topology()
-  void reconcile(Replicas replicas) {
+  @SuppressWarnings("ReferenceEquality") // as in topology()
+  public void reconcile(Replicas replicas) {
     if (reconciled != topology().federation) {
       claims.reviewSoon();
     }
@@ -214,10 +219,26 @@ public final class Registry {
     moves.removeReleased();
     moves.finishEntry(replicas);
     inEntry.values().forEach(this::dropPlaceholders);
-    FeedTopology now = topology();
-    if (reconciled == now.federation && unreconciled.isEmpty()) {
-      return;
+    if (reconciled != topology().federation || !unreconciled.isEmpty()) {
+      reconcileFeeds(replicas);
     }
+    dropUnwanted(replicas);
+    claims.review(replicas, serving); // a replica that nobody wants now may have freed a place
+  }
+
+  /**
+   * Many commands can end the reason to keep a withdrawn replica. So every log entry looks at all
+   * of them, on a member that has just reloaded as on any other.
+   */
+  private void dropUnwanted(Replicas replicas) {
+    withWithdrawn.putAll(inEntry);
+    withWithdrawn.values().removeIf(feed -> feed.forks.withdrawn().isEmpty());
+    withWithdrawn.values().forEach(feed -> moves.dropUnwanted(replicas, feed));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // as in topology()
+  private void reconcileFeeds(Replicas replicas) {
+    FeedTopology now = topology();
     SortedMap<String, List<ZonePattern>> ours = now.byOrigin(settings.patterns);
     if (reconciled != now.federation) {
       reconciled = now.federation;
@@ -236,12 +257,10 @@ public final class Registry {
       }
       noteKeys(feed, now.party(origin));
       if (!feed.own) {
-        moves.dropUnwanted(replicas, feed);
         rechoose(feed, ours.getOrDefault(origin, List.of()), replicas);
       }
     }
     unreconciled.clear();
-    claims.review(replicas, serving); // a replica that nobody wants now may have freed a place
   }
 
   /** A site must know the sites that it subscribes to, and those that a local zone would deny. */
