@@ -487,6 +487,7 @@ paths:
         - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits. Give either this or `suffixes`."}
         - {name: suffixes, in: query, schema: {type: string}, description: "Those that are still this island's, with commas between."}
         - {name: except, in: query, schema: {type: string}, description: "Zones or suffixes among them that have moved away, with commas between."}
+        - {name: no_wait, in: query, schema: {type: boolean}, description: "Do not wait for the sites that joined after the backup. `except` may then name their suffixes."}
       responses:
         "200":
           description: Done.
@@ -496,6 +497,7 @@ paths:
                 type: object
                 properties:
                   resumed: {type: array, items: {type: string}}
+                  deferred: {type: boolean, description: "Whether the order takes effect only once the alarm `awaits-joins` has cleared."}
                   waiting: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/refill:

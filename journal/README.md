@@ -119,6 +119,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
 | [directory-excerpts](directory-excerpts.md) | how a site hears only what concerns it, and still denies no name wrongly |
+| [forgotten-joins](forgotten-joins.md) | what a restored headquarters holds back until it knows every site again |
 | [fleet-at-size](fleet-at-size.md) | a day of 2,000 sites, simulated and on separate machines |
 | [fleet-costs](fleet-costs.md) | silent sites, joins, and storing a change once for 2,000 sites |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
@@ -502,7 +503,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `fast_giver_lowers_ceiling` | fixed | [notes](bugs/fast_giver_lowers_ceiling.md) |
 | `skipped-update-shown` | fixed | [notes](checking-excerpts-and-votes.md) |
 | `unknown-site-denied` | fixed | [notes](checking-excerpts-and-votes.md) |
-| `forgotten-site-called-vacant` | open | [notes](checking-excerpts-and-votes.md) |
+| `forgotten-site-called-vacant` | fixed | [notes](forgotten-joins.md) |
 | `abandoned-refill-holds-the-seat` | open | [notes](checking-excerpts-and-votes.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |

@@ -37,7 +37,7 @@ A site that is added again under its old name waits under `formed-again`, and wa
 
 | bug | why it was not mended |
 |---|---|
-| `forgotten-site-called-vacant`: a restored headquarters says that a later site's suffix is nobody's, until a keeper returns the join. | It ends by itself, and the name is refused, not denied. Holding back answers until `resume` is not enough, since old briefings also take areas away. By reading, a zone above would deny the name after an early `resume`, so the runbook now says to wait. |
+| `forgotten-site-called-vacant`: a restored headquarters says that a later site's suffix is nobody's, until a keeper returns the join. | It ends by itself, and the name is refused, not denied. Holding back answers until `resume` is not enough, since old briefings also take areas away. By reading, a zone above would deny the name after an early `resume`, so the runbook said to wait. It did deny it, and this is [now mended](forgotten-joins.md). |
 | `abandoned-refill-holds-the-seat`: peers that agreed to a refill at a new address never follow the member back, even after `member replace`. | Following any empty folder is unsafe, as a stopped node with an old folder speaks like one. The removal of a member should clear its seat. |
 
 Refills worked while an island grew from one gateway to five, with two of five emptied at once, after a restore, and for `member replace`, on five seeds. A full disk, `vouch` and the switch were only read.

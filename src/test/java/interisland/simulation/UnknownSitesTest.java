@@ -5,7 +5,7 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
+import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -19,6 +19,7 @@ import interisland.node.config.Scenario;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Island;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.FeedCommand;
@@ -223,7 +224,6 @@ class UnknownSitesTest {
   }
 
   @Test
-  @KnownBug("forgotten-site-called-vacant")
   void aRestoredHeadquartersDoesNotCallAForgottenSitesSuffixVacant() {
     start("hq.", "owner.fleet.");
     world.run(10 * SECOND);
@@ -241,7 +241,123 @@ class UnknownSitesTest {
     Status first = outcome("www.late.fleet.");
     world.run(5 * MINUTE);
     resolves("www.late.fleet.");
-    assertThat(first).as("forgotten-site-called-vacant").isEqualTo(Status.OK);
+    assertThat(first).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hq, hq., owner.hq., late.hq.",
+    "hq, hq., owner.fleet., late.hq.",
+    "hq, hq., owner.fleet., late.fleet.",
+    "hq, fleet., owner.fleet., late.fleet.",
+    "hq, ., owner.fleet., 8.10.in-addr.arpa.",
+    "depot, hq., owner.depot., late.depot."
+  })
+  void anEarlyResumeDeniesNoNameOfAForgottenSite(
+      String restored, String ofHeadquarters, String ofOwner, String ofLate) {
+    start(ofHeadquarters, ofOwner);
+    forget(restored, ofLate);
+
+    world.site(restored).resume();
+
+    watch(restored, "www." + ofLate);
+    assertThat(alarms(restored)).contains("awaits-joins");
+    world.outside.schedule(20 * SECOND, this::reconnect);
+    resolves("www." + ofLate);
+    assertThat(world.runUntil(() -> !island(restored).suffixes().isResumeDue(), 10 * MINUTE))
+        .isTrue();
+    watch(restored, "www." + ofLate);
+    assertThat(alarms(restored)).doesNotContain("awaits-joins", "awaits-resume");
+  }
+
+  @Test
+  void aRestoredHeadquartersTakesNoAreaAway() {
+    start("hq.", "owner.fleet.");
+    forget("hq", "late.ships.");
+
+    watch("www.late.ships.");
+    reconnect();
+
+    neverDenies("www.late.ships.");
+  }
+
+  @Test
+  void aVacantSuffixIsRefusedOnceTheJoinsAreBack() {
+    start("hq.", "owner.fleet.");
+    forget("hq", "late.fleet.");
+    watch("hq", "www.typo.fleet.");
+    world.outside.schedule(20 * SECOND, this::reconnect);
+
+    assertThat(outcome("www.typo.fleet.")).isEqualTo(Status.REFUSED);
+    assertThat(status("hq", "www.typo.fleet.")).isEqualTo(Status.REFUSED);
+  }
+
+  @Test
+  void aKeeperThatMissedTheJoinDoesNotEndTheWait() {
+    start("hq.", "owner.fleet.");
+    world.run(10 * SECOND);
+    Stream.of("s0", "s1").forEach(it -> world.space.cutOff(it, true));
+    forget("hq", "late.hq.");
+    world.site("hq").resume();
+
+    Stream.of("s0", "s1").forEach(it -> world.space.cutOff(it, false));
+    world.run(5 * MINUTE);
+
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+    world.space.cutOff("s2", false);
+    resolves("www.hq.");
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
+  void removingALostKeeperEndsTheWait() {
+    start("hq.", "owner.fleet.");
+    forget("hq", "late.hq.");
+    world.site("hq").resume();
+    machine("s0").kill();
+    reconnect();
+    world.run(5 * MINUTE);
+    assertThat(status("hq", "www.hq.")).isEqualTo(Status.MISS);
+
+    order("hq", new DirectoryCommand.Remove("s0", false));
+
+    resolves("www.hq.");
+  }
+
+  @Test
+  void anOperatorWhoNamesTheForgottenSuffixesNeedsNoLink() {
+    start("hq.", "owner.fleet.");
+    forget("hq", "late.hq.");
+
+    order("hq", new Resume(List.of(), List.of(Name.of("late.hq.")), true));
+
+    resolves("www.hq.");
+    assertThat(status("hq", "typo.hq.")).isEqualTo(Status.NXDOMAIN);
+    watch("hq", "www.late.hq.");
+    world.outside.schedule(20 * SECOND, this::reconnect);
+    resolves("www.late.hq.");
+  }
+
+  /** Restores an island from before a site's join, while only {@code asker} is in reach. */
+  private void forget(String island, String ofLate) {
+    world.run(10 * SECOND);
+    Path backup = backUp(island);
+    join("late", ofLate);
+    world.sites().stream()
+        .map(Site::name)
+        .filter(it -> !it.matches("hq|asker"))
+        .forEach(it -> world.space.cutOff(it, true));
+    Site site = world.site(island);
+    var _ = site.restoreClosed(backup, site.machines(), 1000, Map.of());
+    agreements = List.of(new Agreement(site, new Referee(world, _ -> {})));
+  }
+
+  private void reconnect() {
+    world.sites().forEach(it -> world.space.cutOff(it.name(), false));
+  }
+
+  private List<String> alarms(String island) {
+    return island(island).state().alarms().active().stream().map(Alarm::kind).toList();
   }
 
   /** {@code depot} has a second link, and so is known to every site. */
@@ -287,6 +403,8 @@ class UnknownSitesTest {
     Site site = world.add(sketch(name, 1, suffix));
     order("hq", new DirectoryCommand.AddSite(party, link, "192.0.2.1:4556"));
     order("hq", new FeedCommand.Convey());
+    world.runUntil(
+        () -> name.equals(island("hq").directory().federation().holder(Name.of(suffix))), MINUTE);
     site.found(
         new Genesis(
             name,
@@ -334,8 +452,12 @@ class UnknownSitesTest {
 
   /** Looks the name up for a while, and takes no ticket. */
   private void watch(String name) {
+    watch("asker", name);
+  }
+
+  private void watch(String island, String name) {
     for (int i = 0; i < 2000; i++) {
-      assertThat(status(name)).as("after %d ms", i * 10).isIn(Status.MISS, Status.OK);
+      assertThat(status(island, name)).as("after %d ms", i * 10).isIn(Status.MISS, Status.OK);
       world.run(10);
     }
   }
@@ -358,9 +480,12 @@ class UnknownSitesTest {
   }
 
   private Status status(String name) {
+    return status("asker", name);
+  }
+
+  private Status status(String island, String name) {
     Question question = new Question(Name.of(name), Type.TXT, false);
-    return Hosts.lookUp(machine("asker"), island("asker").state().view().zones(), question)
-        .status();
+    return Hosts.lookUp(machine(island), island(island).state().view().zones(), question).status();
   }
 
   private void order(String island, Command<?> command) {

@@ -9,6 +9,10 @@ public enum AlarmKind {
           + " majority's](../design/cluster.md#comparing-states). It is refilled unaided, and the"
           + " alarm stays for ten minutes",
       "Report it, with the gateway's log and its `set-aside/`"),
+  AWAITS_JOINS(
+      "This island was restored, and may have forgotten sites of a fleet. `resume` takes effect"
+          + " once it has them back",
+      "[Bring the named parties in reach, or go on without them](../guide/runbooks.md#resume-a-headquarters)"),
   AWAITS_RESUME(
       "This island was restored, salvaged or rebuilt. Its own zones miss, and its"
           + " overridden names fail",

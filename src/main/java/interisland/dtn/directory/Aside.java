@@ -31,9 +31,20 @@ sealed interface Aside {
    *
    * @param complete whether the site now has all of it
    * @param answered the wished names whose holders, if they have any, the site has now been told of
+   * @param unsure whether the authority may have forgotten sites, and with them other areas
    */
-  record Briefing(Federation part, boolean complete, List<Name> areas, List<Name> answered)
-      implements Aside {}
+  record Briefing(
+      Federation part, boolean complete, List<Name> areas, List<Name> answered, boolean unsure)
+      implements Aside {
+    Briefing(Federation part, boolean complete, List<Name> areas, List<Name> answered) {
+      this(part, complete, areas, answered, false);
+    }
+
+    /** The same news, with no word that anything else is nobody's. */
+    Briefing withoutVacancies() {
+      return new Briefing(part, false, areas, List.of(), true);
+    }
+  }
 
   /** A statement for a site to keep unread, and to give back after either has lost its state. */
   record Deposit(Statement.Signed statement) implements Aside {}

@@ -137,6 +137,34 @@ final class Briefings {
         : row.signed();
   }
 
+  /** An item of the log, as it is sent while {@link ForgottenJoins} are awaited. */
+  static Statement.Signed withoutVacancies(Statement.Signed item) {
+    return Aside.isOne(item) && Aside.read(item) instanceof Aside.Briefing briefing
+        ? briefing.withoutVacancies().toItem()
+        : item;
+  }
+
+  /** Has every site told what {@link #withoutVacancies} left out. */
+  void oweVacancies() {
+    log.append(
+        new Aside.Briefing(index().only(List.of()), false, areas(), List.of()), Audience.BRIEFED);
+    for (Account account : List.copyOf(accounts.values())) {
+      if (account.complete || !account.names.isEmpty()) {
+        account.owedAll |= account.complete;
+        account.owedAnswers.addAll(account.names);
+        save(account);
+      }
+    }
+  }
+
+  List<String> keepers() {
+    return index().keepers;
+  }
+
+  List<Name> areas() {
+    return index().areas;
+  }
+
   /** Opens the account of a new site, which is to be founded from its {@link #excerptOf}. */
   void open(String site) {
     Account account = new Account();

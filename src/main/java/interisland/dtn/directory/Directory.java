@@ -14,6 +14,7 @@ import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
 import interisland.dtn.link.Topology;
 import interisland.federation.Deed;
+import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -141,6 +142,28 @@ public final class Directory implements StateModule<DirectoryCommand> {
     gossip().wishes.watch(patterns);
   }
 
+  /** The island may have lost statements. Only in a command, or before the log runs. */
+  public void restored() {
+    if (gossip().joins.wouldMatter()) {
+      gossip().joins.await();
+      gossip().renew(replica.epoch());
+    }
+  }
+
+  /** Whether sites may have joined that this island has forgotten, and not yet heard of again. */
+  public boolean awaitsJoins() {
+    return gossip().joins.areAwaited();
+  }
+
+  /** The names directly below which sites may have suffixes that nothing else here shows. */
+  public List<Name> areas() {
+    Excerpt excerpt = federation().excerpt();
+    if (excerpt != null) {
+      return excerpt.areas();
+    }
+    return awaitsJoins() ? federationState().briefings.areas() : List.of();
+  }
+
   public AddressBook addresses() {
     return addresses;
   }
@@ -217,6 +240,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     Gossip gossip = new Gossip(federationState, notices, replica::epoch);
     loaded = new Rotation(federationState, gossip);
     addresses.reload();
+    gossip.joins.showAlarm(gossip.unheardWitnesses());
   }
 
   /** A founding or a restore begins a new life. */
@@ -224,6 +248,13 @@ public final class Directory implements StateModule<DirectoryCommand> {
   public void finishEntry() {
     if (gossip().life() < replica.epoch()) {
       gossip().renew(replica.epoch());
+    }
+    if (awaitsJoins()) {
+      List<String> unheard = gossip().unheardWitnesses();
+      gossip().joins.showAlarm(unheard);
+      if (unheard.isEmpty()) {
+        gossip().joins.returned();
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 /** Cuts from a federation what each of its islands is founded with. One thread may use it. */
 public final class Excerpts {
   /** In a fleet no larger than this, the whole directory is only a few packets. */
-  private static final int FEW_SITES = 8;
+  static final int FEW_SITES = 8;
 
   private final Federation whole;
   private final Map<String, FleetIndex> byHub = new HashMap<>();

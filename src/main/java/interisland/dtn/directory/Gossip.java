@@ -67,6 +67,7 @@ final class Gossip {
   private static final long MAX_STRIDE = 1 << 24;
 
   final Wishes wishes;
+  final ForgottenJoins joins;
   private final FederationState federationState;
   private final Briefings briefings;
   private final LongSupplier chance;
@@ -97,6 +98,7 @@ final class Gossip {
     this.chance = chance;
     briefings = federationState.briefings;
     wishes = new Wishes(federationState);
+    joins = new ForgottenJoins(federationState);
     this.notices = notices;
     batches = new Batches(federationState.store);
     byte[] saved = federationState.store.get(LIFE);
@@ -158,6 +160,13 @@ final class Gossip {
   /** The neighbours that have not said that they have all our statements. */
   List<String> neighboursBehind() {
     return List.copyOf(behind());
+  }
+
+  /** The neighbours that may know of joins which this island has forgotten. */
+  List<String> unheardWitnesses() {
+    return joins.areAwaited()
+        ? joins.witnesses(neighbours()).stream().filter(it -> !peer(it).hasReturnedAll()).toList()
+        : List.of();
   }
 
   private NavigableSet<String> behind() {
@@ -319,6 +328,7 @@ final class Gossip {
         .log
         .after(briefings.audiencesOf(peer.name), Math.max(after, peer.foundedAt))
         .map(row -> briefings.itemFor(peer.name, row))
+        .map(item -> joins.areAwaited() ? Briefings.withoutVacancies(item) : item)
         .toList();
   }
 
@@ -353,7 +363,7 @@ final class Gossip {
     if (notice.life() < peer.life) {
       // Unless this is a late copy, it has lost its disk and its clock is behind its last life.
       if (!(notice.body() instanceof Notice.Ack)) {
-        post(peer.name, new Notice.Ack(peer.life, peer.read));
+        acknowledge(peer);
       }
       return;
     }
@@ -370,6 +380,7 @@ final class Gossip {
       case Notice.Piece fragment -> read(peer, fragment);
       case Notice.Ack ack -> {
         if (ack.theirLife() == life) {
+          peer.owed = Objects.requireNonNullElse(peer.owed, ack.owed());
           peer.listening |= peer.hailed;
           peer.hailed = false;
           peer.confirmed =
@@ -405,8 +416,13 @@ final class Gossip {
       took = true;
     }
     if (took) {
-      post(peer.name, new Notice.Ack(peer.life, peer.read));
+      acknowledge(peer);
     }
+  }
+
+  private void acknowledge(GossipState peer) {
+    long end = federationState.log.endFor(briefings.audiencesOf(peer.name));
+    post(peer.name, new Notice.Ack(peer.life, peer.read, peer.has() < end ? end : 0));
   }
 
   private void take(GossipState peer, Batches.Batch batch) {

@@ -2,6 +2,7 @@ package interisland.dtn.directory;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 
 /** Where the directory's exchange with one other party stands. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -14,6 +15,10 @@ final class GossipState {
   long life;
 
   long read;
+
+  /** How far the party said that we had to read, when it first acknowledged our present life. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable Long owed;
 
   /** How far we have sent the party our log, and how far it says that it has read. */
   long sent = NOTHING;
@@ -53,6 +58,7 @@ final class GossipState {
    */
   void restart() {
     read = 0;
+    owed = null;
     offerAgain();
   }
 
@@ -62,6 +68,11 @@ final class GossipState {
     repeats = 0;
     hailed = false;
     gave = 0;
+  }
+
+  /** Whether we have read all that the party had for us when it heard of our present life. */
+  boolean hasReturnedAll() {
+    return owed != null && read >= owed;
   }
 
   /** How far the party is known to have our log. */

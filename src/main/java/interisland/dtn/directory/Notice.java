@@ -32,8 +32,12 @@ record Notice(long life, long readerLife, Body body) {
    */
   record Piece(long from, long to, int check, int index, int count, byte[] bytes) implements Body {}
 
-  /** The sender has read the receiver's log, as of that life, up to this position. */
-  record Ack(long theirLife, long position) implements Body {}
+  /**
+   * The sender has read the receiver's log, as of that life, up to this position.
+   *
+   * @param owed where the sender's own log ends for the receiver, or 0 if that has all of it
+   */
+  record Ack(long theirLife, long position, long owed) implements Body {}
 
   /** Asks which version of the sender's keys the receiver knows. */
   record KeysQuestion() implements Body {}
@@ -59,7 +63,7 @@ record Notice(long life, long readerLife, Body body) {
               .varint(fragment.index())
               .varint(fragment.count())
               .sized(fragment.bytes());
-      case Ack ack -> out.u8(1).varint(ack.theirLife()).varint(ack.position());
+      case Ack ack -> out.u8(1).varint(ack.theirLife()).varint(ack.position()).varint(ack.owed());
       case KeysQuestion _ -> out.u8(2);
       case KeysAnswer answer -> out.u8(3).varint(answer.version());
       case Other _ -> out.u8(0xff);
@@ -81,7 +85,7 @@ record Notice(long life, long readerLife, Body body) {
                   in.count(MAX_FRAGMENTS - 1),
                   in.count(MAX_FRAGMENTS),
                   in.sized());
-          case 1 -> new Ack(in.varint(), in.varint());
+          case 1 -> new Ack(in.varint(), in.varint(), in.varint());
           case 2 -> new KeysQuestion();
           case 3 -> new KeysAnswer(in.varint());
           default -> new Other();

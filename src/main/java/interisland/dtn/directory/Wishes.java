@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,10 +107,18 @@ final class Wishes {
     directory.learn(
         briefing.part(),
         !outgrown && !briefing.complete()
-            ? new Excerpt(directory.self, List.copyOf(briefing.areas()))
+            ? new Excerpt(directory.self, areasAfter(briefing))
             : null);
     answered.stream().filter(state.asked::contains).forEach(state.answered::add);
     save();
+  }
+
+  private List<Name> areasAfter(Aside.Briefing briefing) {
+    Excerpt held = directory.federation().excerpt();
+    List<Name> told = List.copyOf(briefing.areas());
+    return briefing.unsure() && held != null
+        ? Stream.concat(held.areas().stream(), told.stream()).distinct().sorted().toList()
+        : told;
   }
 
   @SuppressWarnings("ReferenceEquality") // the leader asks ten times a second

@@ -199,6 +199,11 @@ final class Explanation {
       return new Verdict(
           "This island has been restored, and does not serve its own zones yet.", RESUME);
     }
+    if (Misses.isAwaited(zones, anchor) && island.directory().awaitsJoins()) {
+      return new Verdict(
+          "It may belong to a site that joined after this island's backup.",
+          "See the alarm `awaits-joins` in `interisland status`.");
+    }
     if (Misses.isAwaited(zones, anchor) && isOfUnknownSite(anchor)) {
       return new Verdict(
           "It may belong to a site that is not known here, so " + origin + " is asked first.",

@@ -54,7 +54,7 @@ public final class ResumeRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get("/v1/admin/resume", this::show);
-    router.post("/v1/admin/resume", this::resume, "all", "suffixes", "except");
+    router.post("/v1/admin/resume", this::resume, "all", "suffixes", "except", "no_wait");
   }
 
   private void show(Call call) throws IOException {
@@ -69,8 +69,17 @@ public final class ResumeRoutes implements RouteGroup {
       throw new Refusal(
           Refusal.Reason.INVALID, "either name the suffixes to resume, or resume all of them");
     }
-    List<Name> resumed = orders.give(new Resume(suffixes, names(call, "except")));
-    call.json(200, Map.of("resumed", resumed, "waiting", orders.read(island.suffixes()::awaiting)));
+    List<Name> resumed =
+        orders.give(new Resume(suffixes, names(call, "except"), call.flag("no_wait")));
+    call.json(
+        200,
+        Map.of(
+            "resumed",
+            resumed,
+            "waiting",
+            orders.read(island.suffixes()::awaiting),
+            "deferred",
+            orders.read(island.suffixes()::isResumeDeferred)));
   }
 
   private static List<Name> names(Call call, String parameter) {

@@ -118,6 +118,7 @@ public record Genesis(
                           epoch));
           if (leap != 0) {
             made.suffixes().pause();
+            made.directory().restored();
           }
           if (seededWith.isEmpty()) {
             made.feeds().found(replicate);

@@ -46,7 +46,8 @@ public record Island(
         state.add(
             new StreamTransport(
                 state, directory::federation, directory::routes, directory::keyring));
-    OwnSuffixes suffixes = state.add(new OwnSuffixes(state, ledger, directory::federation));
+    OwnSuffixes suffixes =
+        state.add(new OwnSuffixes(state, ledger, directory::federation, directory::awaitsJoins));
     Feeds feeds = new Feeds(state, ledger, transport, directory, suffixes);
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));

@@ -107,6 +107,7 @@ public record Restoration(
               state.found(epoch, time);
               made.feeds().restoring();
               made.suffixes().pause();
+              made.directory().restored();
               // The feeds list each zone in the epoch that it has by then.
               renewed.addAll(RestoredZones.renew(made, leap, serials));
               made.transport().restored();

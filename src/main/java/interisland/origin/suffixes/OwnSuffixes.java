@@ -1,6 +1,7 @@
 package interisland.origin.suffixes;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,10 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
     /** What the orders to resume have left out. */
     Switches awaiting = Switches.allOff();
+
+    /** What is to be resumed, and left out, once the island has its forgotten joins back. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @Nullable Switches ordered;
   }
 
   static final byte[] STATE = Keyspace.SUFFIXES.key(0).toBytes();
@@ -68,6 +74,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   private final StateContext replica;
   private final Supplier<Federation> federation;
+  private final BooleanSupplier awaitsJoins;
   private final NavigableSet<Name> outdated = new TreeSet<>();
   private final LocalApexes local;
   private State state = new State();
@@ -80,7 +87,16 @@ public final class OwnSuffixes implements StateModule<Resume> {
   private @Nullable Federation indexedFederation;
   private Deeds deeds = new Deeds(List.of());
 
-  public OwnSuffixes(StateContext replica, Ledger ledger, Supplier<Federation> federation) {
+  /**
+   * @param awaitsJoins whether a zone of this island might deny the names of a site that it has
+   *     forgotten
+   */
+  public OwnSuffixes(
+      StateContext replica,
+      Ledger ledger,
+      Supplier<Federation> federation,
+      BooleanSupplier awaitsJoins) {
+    this.awaitsJoins = awaitsJoins;
     this.replica = replica;
     this.federation = federation;
     local = new LocalApexes(replica.store());
@@ -118,6 +134,11 @@ public final class OwnSuffixes implements StateModule<Resume> {
   /** Whether an order to resume would change anything. */
   public boolean isResumeDue() {
     return state.paused || !awaiting().isEmpty();
+  }
+
+  /** Whether an order to resume has been taken, and waits for forgotten joins. */
+  public boolean isResumeDeferred() {
+    return state.ordered != null;
   }
 
   /** Whether the island may have forgotten orders about this name. */
@@ -214,6 +235,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
     state.paused = true;
     state.silent = true;
     state.awaiting = Switches.allOff();
+    state.ordered = null;
     save();
     barZones();
   }
@@ -288,8 +310,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
       }
     }
     for (Name name : order.except()) {
-      if (!awaitsResume(name)
-          || ((ownZone(name) == null || local.has(name)) && !suffixes.contains(name))) {
+      boolean known = (ownZone(name) != null && !local.has(name)) || suffixes.contains(name);
+      if (!awaitsResume(name) || !(known || (order.noWait() && isOurs(name)))) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND, name + " is no suffix or zone that awaits `resume` here");
       }
@@ -300,17 +322,25 @@ public final class OwnSuffixes implements StateModule<Resume> {
             .filter(name -> !order.except().contains(name))
             .toList();
     if (state.paused || !resumed.isEmpty()) {
-      resume(resumed, order.except());
+      Switches ordered = state.ordered == null ? Switches.allOff() : state.ordered;
+      resumed.forEach(name -> ordered.put(name, true));
+      order.except().forEach(name -> ordered.put(name, false));
+      if (awaitsJoins.getAsBoolean() && !order.noWait()) {
+        state.ordered = ordered;
+        save();
+        return List.of();
+      }
+      resume(ordered);
     }
-    return resumed;
+    return awaiting.stream().filter(name -> !awaitsResume(name)).toList();
   }
 
-  private void resume(List<Name> resumed, List<Name> except) {
+  private void resume(Switches ordered) {
     outdateLostZones();
-    Stream.of(awaiting(), except)
-        .flatMap(List::stream)
+    Stream.concat(awaiting().stream(), ordered.off().stream())
         .forEach(name -> state.awaiting.put(name, true));
-    resumed.forEach(name -> state.awaiting.put(name, false));
+    ordered.on().forEach(name -> state.awaiting.put(name, false));
+    state.ordered = null;
     state.paused = false;
     state.silent = false;
     save();
@@ -332,6 +362,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
   @Override
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
   public void finishEntry() {
+    if (state.ordered != null && !awaitsJoins.getAsBoolean()) {
+      resume(state.ordered);
+    }
     if (state.version != 0
         && (reviewedFederation != federation.get() || reviewedVersion != state.version)) {
       outdateLostZones();

@@ -10,7 +10,14 @@ import java.util.List;
  *
  * @param suffixes those that are still this island's. If there are none, all that wait
  * @param except the suffixes or zones among them that go on waiting, as they have moved away
+ * @param noWait the operator's word that the island has forgotten no site, but for those whose
+ *     suffixes are in {@code except}
  */
-public record Resume(List<Name> suffixes, List<Name> except) implements Command<List<Name>> {
+public record Resume(List<Name> suffixes, List<Name> except, boolean noWait)
+    implements Command<List<Name>> {
   public static final Resume ALL = new Resume(List.of(), List.of());
+
+  public Resume(List<Name> suffixes, List<Name> except) {
+    this(suffixes, except, false);
+  }
 }

@@ -3,7 +3,6 @@ package interisland.replication.feed;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
-import interisland.federation.Excerpt;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.zone.Claim;
@@ -204,14 +203,14 @@ final class Claims {
   }
 
   /**
-   * The claims that stand in for the sites which an excerpt of the directory leaves out. Under
-   * another claim they are needed only until its list has come, since that marks those sites.
+   * The claims that stand in for the sites which an excerpt of the directory leaves out, or which a
+   * restored island may have forgotten. Under another claim they are needed only until its list has
+   * come, since that marks those sites.
    */
   private Map<Name, Claim> areas(Map<Name, Claim> held) {
     FeedTopology topology = registry.topology();
-    Excerpt excerpt = topology.federation.excerpt();
     Map<Name, Claim> areas = new HashMap<>();
-    if (excerpt == null) {
+    if (topology.federation.excerpt() == null && !context.directory().awaitsJoins()) {
       return areas;
     }
     String hub = topology.nearestAuthority();
@@ -220,7 +219,7 @@ final class Claims {
         areas.put(name, new Claim(name, hub, Claim.State.VACANT));
       }
     }
-    for (Name area : excerpt.areas()) {
+    for (Name area : context.directory().areas()) {
       Claim above = Deeds.nearest(area, held::get);
       if (above == null || (!above.listed() && !held.containsKey(area))) {
         areas.put(area, new Claim(area, above == null ? hub : above.island(), Claim.State.AREA));

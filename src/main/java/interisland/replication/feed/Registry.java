@@ -93,6 +93,9 @@ final class Registry {
   /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
   private @Nullable Federation reconciled;
 
+  /** Whether the directory awaited joins when the claims were last worked out. */
+  private boolean awaitedJoins;
+
   /** The topology as the last log entry left it. */
   private @Nullable FeedTopology previous;
 
@@ -200,7 +203,8 @@ final class Registry {
 
   @SuppressWarnings("ReferenceEquality") // as in topology()
   void reconcile(Replicas replicas) {
-    if (reconciled != topology().federation) {
+    if (reconciled != topology().federation || awaitedJoins != context.directory().awaitsJoins()) {
+      awaitedJoins = context.directory().awaitsJoins();
       claims.reviewSoon();
     }
     claims.review(replicas, serving);

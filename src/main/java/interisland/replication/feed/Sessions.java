@@ -246,6 +246,7 @@ final class Sessions implements Transport.Reader {
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
+      context.directory().restored();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();

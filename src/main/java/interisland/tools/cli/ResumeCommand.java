@@ -31,6 +31,13 @@ final class ResumeCommand extends Order {
       description = "A zone or suffix among them that has moved away, and must go on waiting.")
   private List<String> except = new ArrayList<>();
 
+  @Option(
+      names = "--no-wait",
+      description =
+          "Do not wait for the sites that joined after the backup: `party list` lacks none, or"
+              + " --except names their suffixes.")
+  private boolean noWait;
+
   @Override
   JsonNode send() throws IOException {
     return onlyLists()
@@ -42,11 +49,13 @@ final class ResumeCommand extends Order {
             "suffixes",
             joined(suffixes),
             "except",
-            joined(except));
+            joined(except),
+            "no_wait",
+            noWait ? true : null);
   }
 
   private boolean onlyLists() {
-    return !all && suffixes.isEmpty() && except.isEmpty();
+    return !all && suffixes.isEmpty() && except.isEmpty() && !noWait;
   }
 
   private static @Nullable String joined(List<String> names) {
@@ -55,6 +64,12 @@ final class ResumeCommand extends Order {
 
   @Override
   String describe(JsonNode result) {
+    if (result.path("deferred").asBoolean()) {
+      return """
+          The order is saved. It takes effect once this island has heard which sites joined after
+          its backup; `interisland status` says whom it waits for. If `interisland party list`
+          lacks no site, you can give the order again with --no-wait.""";
+    }
     if (!onlyLists()) {
       return "Resumed: %s\nStill waiting: %s"
           .formatted(list(result.path("resumed")), list(result.path("waiting")));

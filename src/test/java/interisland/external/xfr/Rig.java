@@ -48,7 +48,8 @@ final class Rig {
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
   final List<Name> infoChanges = new ArrayList<>();
   final OwnSuffixes suffixes =
-      replica.state.add(new OwnSuffixes(replica.state, ledger, () -> federation("earth.")));
+      replica.state.add(
+          new OwnSuffixes(replica.state, ledger, () -> federation("earth."), () -> false));
   final Upstream upstream =
       replica.state.add(
           new Upstream(

@@ -236,7 +236,10 @@ final class Archipelago {
       replica.state.keep(() -> {}, stored::reload);
       ledger = stored;
       transport = network.join(replica);
-      suffixes = replica.state.add(new OwnSuffixes(replica.state, ledger, directory::federation));
+      suffixes =
+          replica.state.add(
+              new OwnSuffixes(
+                  replica.state, ledger, directory::federation, directory::awaitsJoins));
       feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
       replica.state.add(new SerialGuard(replica.state, ledger, suffixes::bars, feeds::released));
     }
