@@ -29,6 +29,11 @@ An unsure briefing answers no name, does not end an excerpt, and only adds areas
 **The price** is that one keeper out of reach holds back all of headquarters' zones. A cut-off island must still be able to serve its own names, so `resume --no-wait` takes the operator's word, and its `--except` takes a forgotten site's suffix.
 That order frees only the zones: sites are still told of no vacancy.
 
+## A seed that failed beside it
+
+The longer acknowledgement reshuffled the seeds, and 123 broke `P7_ONE_REQUEST`. The check was wrong: the name had been answered before it was asked for again.
+That reply began with a restored epoch whose first byte equals the tag of a late reply, so the check misread it. It now goes by the channel, as a gateway does.
+
 ## What is left
 
 - A backup that shows no fleet cannot tell that one came later. Making every restored island wait for its neighbours would end the promise that `resume` needs no link.

@@ -182,7 +182,7 @@ final class Requests {
             || (stream.channel == BULK && !AnsweredNames.isLate(message.toBytes()))) {
           readMessage(stream, theirEpoch, message.toBytes());
         } else {
-          for (Name name : AnsweredNames.in(message.toBytes())) {
+          for (Name name : AnsweredNames.in(message.toBytes(), stream.channel == BULK)) {
             unusedReplies.merge(
                 new Answered(stream.to, theirEpoch, stream.from, stream.epoch, name),
                 1,

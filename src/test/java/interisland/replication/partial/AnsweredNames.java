@@ -29,10 +29,13 @@ public final class AnsweredNames {
         .toList();
   }
 
-  /** The names whose requests the message answers. */
-  public static Set<Name> in(byte[] message) {
+  /**
+   * The names whose requests the message answers. Only its channel says whether it is late, since
+   * another reply begins with its epoch, which can look like the tag.
+   */
+  public static Set<Name> in(byte[] message, boolean late) {
     Reply reply =
-        isLate(message)
+        late
             ? new Reply(0, 0, false, LateReply.read(message).sections(), List.of())
             : Reply.read(message);
     Set<Name> names = new LinkedHashSet<>(reply.homeless());
