@@ -243,7 +243,7 @@ final class FollowedZones {
 
   int advance(UpstreamCommand.Part part) {
     Name apex = part.advance().source().apex();
-    Draft draft = following(part.advance(), part.index() == 0 ? ledger::draft : ledger::resume);
+    Draft draft = following(part.advance(), zone -> ledger.draftForPart(zone, part.index()));
     if (part.index() > 0
         && !new Staged(part.series(), part.index(), draft.pieces()).equals(staged.get(apex))) {
       throw overtaken();

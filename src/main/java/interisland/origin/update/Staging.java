@@ -113,7 +113,7 @@ final class Staging {
     Slot old = current(part.id());
     try {
       checkUpdatable.accept(old.zone());
-      Draft draft = part.index() == 0 ? ledger.draft(old.zone()) : ledger.resume(old.zone());
+      Draft draft = ledger.draftForPart(old.zone(), part.index());
       if (part.index() > 0 && !old.leadsTo(part.index(), draft)) {
         // Another change to the zone has slipped in, and the pieces are gone.
         doubts.clear();

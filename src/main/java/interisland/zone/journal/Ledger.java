@@ -117,6 +117,14 @@ public interface Ledger {
   Draft resume(Name apex);
 
   /**
+   * The draft for the part of a large transaction with this index. The first part starts afresh.
+   * For a later part, the caller must check that the staged pieces are its own.
+   */
+  default Draft draftForPart(Name apex, int index) {
+    return index == 0 ? draft(apex) : resume(apex);
+  }
+
+  /**
    * Keeps a draft that has only pieces, in place of any that were staged. Nothing shows them, and
    * they go when any other draft is committed.
    */

@@ -136,7 +136,7 @@ public final class FeedReceiver {
       throw new MalformedException("a piece of a transaction names a zone that is not held");
     }
     Ledger ledger = context.ledger();
-    Draft draft = piece.index() == 0 ? ledger.draft(zone.apex()) : ledger.resume(zone.apex());
+    Draft draft = ledger.draftForPart(zone.apex(), piece.index());
     if (draft.pieces() != piece.index()) {
       throw new MalformedException("a piece of a transaction does not follow the last");
     }
