@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.CommandSeries;
 import interisland.cluster.state.StateContext;
@@ -125,7 +126,7 @@ final class Check {
 
   /** Whether a failure is the trouble of this island's own log, and not the primary's. */
   static boolean isOurs(Throwable failure) {
-    return DnsClient.cause(failure) instanceof Refusal refusal
+    return Failures.cause(failure) instanceof Refusal refusal
         && refusal.reason() == Refusal.Reason.UNAVAILABLE;
   }
 

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.dns.Messages;
 import interisland.dns.Name;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -96,16 +96,9 @@ public record DnsClient(Dialer dialer, Clock clock) {
         });
   }
 
-  /** Why one of this client's futures failed. */
-  public static Throwable cause(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
-  }
-
   /** A failure's cause, in words for people. */
   public static String explain(Throwable failure) {
-    Throwable cause = cause(failure);
+    Throwable cause = Failures.cause(failure);
     return cause instanceof PortUnreachableException
         ? "nothing listens there"
         : Objects.requireNonNullElse(cause.getMessage(), cause.toString());

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.base.health.Failures;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class Failover {
         .apply(server.first())
         .whenComplete(
             (_, failure) ->
-                note(server, failure != null && DnsClient.cause(failure) instanceof IOException));
+                note(server, failure != null && Failures.cause(failure) instanceof IOException));
   }
 
   private synchronized boolean avoidsFirst(Server server) {

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
@@ -171,7 +172,7 @@ public final class Notifier {
   }
 
   private static boolean isRejection(Throwable failure) {
-    return DnsClient.cause(failure) instanceof Refusal refusal
+    return Failures.cause(failure) instanceof Refusal refusal
         && refusal.reason() == Refusal.Reason.INVALID;
   }
 }

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.LeaderTask;
@@ -284,7 +285,7 @@ public final class Refresher implements Notifications {
     if (Check.isOurs(failure)) {
       return;
     }
-    Throwable cause = DnsClient.cause(failure);
+    Throwable cause = Failures.cause(failure);
     RefreshFailure.Kind kind =
         switch (cause) {
           case IOException _ -> RefreshFailure.Kind.UNREACHABLE;

@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -44,7 +45,7 @@ final class SoaQueries {
     return query(primary, client.newQuery(held.owner(), Type.SOA))
         .exceptionallyCompose(
             failure ->
-                DnsClient.cause(failure) instanceof Refusal
+                Failures.cause(failure) instanceof Refusal
                     ? client.askOverTcp(primary, ixfr(client, held))
                     : CompletableFuture.failedFuture(failure))
         .thenApply(reply -> soaIn(reply, held.owner()));
@@ -76,7 +77,7 @@ final class SoaQueries {
   }
 
   private static boolean isSilence(Throwable failure) {
-    return DnsClient.cause(failure) instanceof IOException;
+    return Failures.cause(failure) instanceof IOException;
   }
 
   private static Rr soaIn(Message reply, Name apex) {

@@ -2,6 +2,7 @@ package interisland.origin.update;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,6 @@ final class LargeUpload {
   }
 
   private void send(long id, int index) {
-
     propose(
         new UpdateCommand.Part(id, index, index == parts.size() - 1, parts.get(index)),
         outcome -> {
@@ -83,9 +82,8 @@ final class LargeUpload {
 
   /** Nothing of it has then been applied. Any other refusal of a part comes as its outcome. */
   private static boolean wasDropped(UpdateCommand command, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return command instanceof UpdateCommand.Part
-        && cause instanceof Refusal refusal
+        && Failures.cause(failure) instanceof Refusal refusal
         && refusal.reason() == Refusal.Reason.CONFLICT;
   }
 

@@ -569,12 +569,7 @@ public final class FeedSender {
       }
     }
     if (!moves.isEmpty()) {
-      return new Pipeline.Plan(
-          SessionStream.QUICK,
-          feed.heartbeat.version(),
-          moves,
-          bytes,
-          () -> new FeedMessage.CopyEnds(proofs.narrow()));
+      return copyEnds(feed, SessionStream.QUICK, moves, bytes, proofs);
     }
     if (large == Cursor.NONE || !bulkDrained) {
       return null;
@@ -588,16 +583,25 @@ public final class FeedSender {
     bytes = parts.bytes() / parts.count();
     if (kept != null && index == parts.count() - 1) {
       moves.add(end(feed, large, kept, spot, proofs));
-      return new Pipeline.Plan(
-          SessionStream.BULK,
-          feed.heartbeat.version(),
-          moves,
-          bytes,
-          () -> new FeedMessage.CopyEnds(proofs.narrow()));
+      return copyEnds(feed, SessionStream.BULK, moves, bytes, proofs);
     }
 
     moves.add(new FeedCommand.Move(large, spot, spot.withPart(parts.folder(), index + 1)));
     return new Pipeline.Plan(SessionStream.BULK, feed.heartbeat.version(), moves, bytes, null);
+  }
+
+  private static Pipeline.Plan copyEnds(
+      Feed feed,
+      SessionStream lane,
+      List<FeedCommand.Move> moves,
+      long bytes,
+      Proofs<FeedMessage.CopyEnd> proofs) {
+    return new Pipeline.Plan(
+        lane,
+        feed.heartbeat.version(),
+        moves,
+        bytes,
+        () -> new FeedMessage.CopyEnds(proofs.narrow()));
   }
 
   /** Whether a copy that is still being made has a stored part that is yet to be sent. */
