@@ -136,8 +136,9 @@ public final class BatchingIssuer implements TicketIssuer {
   }
 
   /**
-   * A busy node keeps to a peer's rhythm, even when it has nothing to add. Early in its own pause
-   * it does not, or each batch would call forth another from every peer.
+   * Adds this node's batch to a sync that a peer began. A busy node with nothing to add restarts
+   * its pause, to stay in step with the peer. Nothing is done in the first half of a pause, or each
+   * batch would cause another from every peer.
    */
   private void join() {
     long now = loop.nanos();

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 final class InboxWatchers {
   static final int MAX_WATCHERS = 4096;
 
-  /** The most waiting calls for one inbox, so that one requester cannot use up the node's. */
+  /** The most calls that may wait on one inbox, so that one requester leaves room for others. */
   static final int MAX_PER_INBOX = 64;
 
   /** How often a wait is asked whether it is still wanted. No timer outlasts it by more. */

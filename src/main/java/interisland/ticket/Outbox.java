@@ -40,7 +40,7 @@ final class Outbox {
     waiting.clear();
   }
 
-  /** None if they are of no kind that this version knows. */
+  /** Reads the messages in these bytes. Gives none if any is malformed or of an unknown kind. */
   static List<JournalMessage> open(byte[] bytes) {
     List<JournalMessage> messages = new ArrayList<>();
     try {

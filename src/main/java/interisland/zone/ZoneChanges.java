@@ -40,7 +40,7 @@ final class ZoneChanges {
   private boolean origins;
   private long bytes;
 
-  /** About their size. */
+  /** The approximate size of the changes. */
   long bytes() {
     return bytes;
   }

@@ -21,7 +21,7 @@ public interface Zones {
     return enclosing(name.wire(), 0, name.length());
   }
 
-  /** The same for a lower-case wire name, without allocating. */
+  /** The zone that encloses a lower-case wire name, found without allocating. */
   @Nullable Zone enclosing(byte[] name, int from, int to);
 
   /** The claim with the longest suffix at or above the name. */

@@ -49,7 +49,7 @@ final class LogPages {
     }
   }
 
-  /** It needs no lock. */
+  /** The place of the next record. Reading it needs no lock. */
   long end() {
     return end;
   }

@@ -52,7 +52,7 @@ public final class NotedWrites {
     }
   }
 
-  /** About their size. */
+  /** The approximate size of the noted writes. */
   public long bytes() {
     return bytes;
   }

@@ -21,7 +21,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** Its time counts from the grid's start. Those due together run in the order set. */
+  /**
+   * A task that is due at a time counted from the grid's start. Timers that are due together run in
+   * the order in which they were set.
+   */
   private record Timer(long due, long order, Runnable task) implements Comparable<Timer> {
     @Override
     public int compareTo(Timer other) {

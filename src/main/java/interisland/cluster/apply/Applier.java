@@ -271,7 +271,7 @@ public final class Applier {
     environment.raft().execute(() -> listener.failed(source, cause));
   }
 
-  /** Until the node has first returned, it goes on from a checkpoint by effects. */
+  /** Loads a checkpoint. Until the node has first returned, it goes on from there by effects. */
   private void take(LogStore source, Checkpoint checkpoint) {
     if (returned) {
       restore(checkpoint);
@@ -346,7 +346,7 @@ public final class Applier {
     return way.hasGapAfter(applied);
   }
 
-  /** A draft stays one for as long as there are effects for it. */
+  /** Redoes a run of effects. A draft of the state is not shown while more effects follow. */
   private void redo(LogStore source, List<Effects> run) {
     stretches.redo(run);
     if (state.isDraft() && !run.isEmpty()) {
@@ -396,7 +396,7 @@ public final class Applier {
     }
   }
 
-  /** A failure to read leaves the state as good as it was. */
+  /** Reads the next log entry. A failure to read does no harm to the state. */
   private @Nullable LogRecord read(LogStore source) {
     try {
       LogRecord entry = source.entry(applied + 1);

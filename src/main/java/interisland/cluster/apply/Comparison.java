@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** The voters' digests of one slice at one log position, and what follows from them. */
 final class Comparison {
   enum Finding {
-    /** Too few have spoken, and those agree. */
+    /** Too few voters have sent a digest, and the digests so far agree. */
     NONE,
     /** This node is one of a majority. */
     AGREES,
@@ -43,7 +43,10 @@ final class Comparison {
     copied.put(member, digest.copied());
   }
 
-  /** The voters are those at the position, and this node's own digest must have been added. */
+  /**
+   * Judges this node's digest, which must have been added, against those of the voters at the
+   * compared position.
+   */
   Finding judge(Member self, List<Member> voters) {
     digests.keySet().retainAll(voters);
     int majority = voters.size() / 2 + 1;
@@ -123,7 +126,7 @@ final class Comparison {
     return digests.containsKey(member);
   }
 
-  /** The others who have spoken and differ from a member, each with the parts in which it does. */
+  /** The members whose digests differ from this member's, each with the parts that differ. */
   Map<Member, Set<String>> dissentFrom(Member member) {
     Map<Member, Set<String>> dissent = new HashMap<>();
     Map<String, Long> own = digests.get(member);

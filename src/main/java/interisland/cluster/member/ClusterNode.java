@@ -161,12 +161,12 @@ public final class ClusterNode implements ReplicatedLog {
     return proposer.joined().copy();
   }
 
-  /** Call it before the start. */
+  /** Sets the journal that is kept beside the log. Call it before the start. */
   public void countOn(SideJournal journal) {
     sideJournal = journal;
   }
 
-  /** Call it before the start. */
+  /** Sets the fence through which lookups read the state. Call it before the start. */
   public void serve(Readers fence) {
     readers = fence;
   }

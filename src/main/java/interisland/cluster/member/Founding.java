@@ -125,7 +125,7 @@ public final class Founding {
     return !DataFolder.ofStopped(disk).isEmpty();
   }
 
-  /** Says whose a folder is that has just been founded, so that no other member takes its image. */
+  /** Records which member owns a new folder, so that no other member starts on a copy of it. */
   public static void assign(Disk disk, String member) {
     DataFolder data = DataFolder.ofStopped(disk);
     try (LogStore log = data.open(data.newestCheckpoint()).log()) {

@@ -68,7 +68,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private static final int REGREET_MS = 125;
   private static final int RETRY_TICKS = 4;
 
-  /** Over twice {@link Peers#FRESH_MS}, so that of two who would leave, one hears the other. */
+  /**
+   * How long a diverged member waits before it leaves the log. This is over twice {@link
+   * Peers#FRESH_MS}, so two diverged members hear of each other and do not leave at once.
+   */
   private static final int LEAVE_TICKS = 3;
 
   /** How many entries a majority may have yet to apply while long work goes on. */
@@ -117,7 +120,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private long retryTick;
   private long leaveTick;
 
-  /** For a folder that was vouched for, until it has a leader. */
+  /** The peers' objections to a folder that was vouched for. Null once the node has a leader. */
   private @Nullable Objections objections;
 
   private boolean closed;
@@ -405,7 +408,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     distrust("lacks entries that this node acknowledged to the leader");
   }
 
-  /** On the state loop, before it makes another view: the peers would help to show that one. */
+  /**
+   * Gives up a state that holds the effects of a skipped entry. Call it on the state loop before
+   * another view is made, since the peers would help to show that view.
+   */
   void overruled() {
     wrongThrough = Long.MAX_VALUE;
     readers.withhold(wrongThrough);
@@ -431,7 +437,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     var _ = checkpoints.pinAtLeast(0).thenAccept(applier::reapply);
   }
 
-  /** While the others have no majority to refill it, the island needs this node's log. */
+  /**
+   * Takes a node with a wrong state out of the log, once the other members are a majority that can
+   * refill it. Until then the island needs this node's log.
+   */
   private void leaveIfAstray() {
     if (astray == null) {
       return;
@@ -563,7 +572,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     report();
   }
 
-  /** A node that has never joined answers nothing, so it loses nothing by a try. */
+  /**
+   * Whether to try opening the folder. A node that has never joined answers nothing, so it may try
+   * even when its disk is short of room.
+   */
   private boolean mayStart() {
     return standing.hasRoomToStart() || !proposer.joined().isDone();
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * must tell it. The raft loop owns it.
  */
 final class OneWayCuts {
-  /** Over the time between two heartbeats of an idle leader. */
+  /** A silence this long counts as a gap. An idle leader's heartbeats come more often. */
   private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final long STEADY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);

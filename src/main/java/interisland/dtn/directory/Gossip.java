@@ -57,7 +57,7 @@ final class Gossip {
 
   private static final int MAX_LOOKS = 128;
 
-  /** So much of the log may go to a neighbour that is not known to be listening. */
+  /** The most bytes of the log that may go to a neighbour that is not known to be listening. */
   private static final int UNASKED_BYTES = 4096;
 
   /** A neighbour within this round trip is asked first. */

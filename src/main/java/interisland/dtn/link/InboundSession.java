@@ -27,7 +27,9 @@ final class InboundSession {
   /** On a short hop these last repeats are left out, as spare repair asks for a lost report. */
   private static final int SPARED_REPEATS = 32;
 
-  /** And that packets are still being saved is said only after so many intervals. */
+  /**
+   * How many intervals pass on a short hop before a report says that packets are still being saved.
+   */
   private static final int SAVING_INTERVALS = 8;
 
   /** Takes a packet towards durable storage, or turns it away. */

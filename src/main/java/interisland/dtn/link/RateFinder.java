@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * noise lowers no rate. See journal/real-rate.md.
  */
 final class RateFinder {
-  /** So many samples in a row decide, since a burst or a cut spoils only one or two. */
+  /** How many samples in a row decide a rate. A burst or a cut spoils only one or two. */
   private static final int SAMPLES = 4;
 
   private static final long SAMPLE_REAL_MS = 300;

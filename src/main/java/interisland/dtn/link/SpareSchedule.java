@@ -22,7 +22,10 @@ final class SpareSchedule {
   /** The code needs a few more repairs than losses, which matters where those are few. */
   private static final int FEW = 4;
 
-  /** So few packets may be all that an idle link has, and get no more of it than this. */
+  /**
+   * The largest share of the link for the {@link #FEW} extra repairs, since a few packets may be
+   * all that an idle link has.
+   */
   private static final double SHARE_FOR_FEW = 0.003;
 
   /** Bounds the work at both ends on a fast link, or in a fast lab. */
@@ -33,7 +36,7 @@ final class SpareSchedule {
   /** A tick that comes late may make up for so much real time. */
   private static final long BURST_REAL_MS = 120;
 
-  /** So many packets had been sent before this time in contact. */
+  /** A time in contact, and how many packets had been sent before it. */
   private record Mark(long at, long before) {}
 
   private final Deque<Mark> marks = new ArrayDeque<>();

@@ -39,7 +39,7 @@ final class Timeliness {
   /** The other island's time in its last packet, and our elapsed time when it arrived. */
   private @Nullable Pair heard;
 
-  /** Our time and their elapsed time that give the latest bound. */
+  /** Our time and the other island's elapsed time that together give the latest bound. */
   private @Nullable Pair best;
 
   /** How often our clocks have been set back. */

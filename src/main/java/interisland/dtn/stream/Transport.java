@@ -59,12 +59,12 @@ public interface Transport {
     default void discarded(String from) {}
 
     /**
-     * That island was restored or rebuilt, and has forgotten us. Messages in flight either way are
-     * gone, so send again what is still wanted.
+     * Another island was restored or rebuilt, and has forgotten us. Messages in flight either way
+     * are gone, so send again what is still wanted.
      */
     default void restarted(String island) {}
 
-    /** That island has shown that it knew this one in an earlier epoch. */
+    /** Another island has shown that it knew this island in an earlier epoch. */
     default void knewEarlierEpoch(String island) {}
   }
 

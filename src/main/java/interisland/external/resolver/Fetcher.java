@@ -46,7 +46,10 @@ final class Fetcher {
   /** The sound replies are kept for at most this many names of which another type fails. */
   private static final int MAX_PARTLY_ANSWERED = 10_000;
 
-  /** Together their queries stay under the 150 that dnsmasq takes at once. */
+  /**
+   * The queues of names to fetch. Together they stay under the 150 queries that dnsmasq takes at
+   * once.
+   */
   private enum Queue {
     NEW(80),
     SOUND(32),

@@ -172,7 +172,7 @@ final class Check {
                 isOurs(failure) ? CompletableFuture.failedFuture(failure) : completedFuture(false));
   }
 
-  /** False if theirs is newer. */
+  /** Whether the primary has our serial. False if its serial is newer; any other throws. */
   private static boolean isSame(int theirs, int ours) {
     if (theirs != ours && !Serials.isNewer(theirs, ours)) {
       throw new Behind(RefreshFailure.older(theirs, ours));

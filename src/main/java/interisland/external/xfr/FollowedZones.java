@@ -297,7 +297,10 @@ final class FollowedZones {
     return zone != null && zone.info().credibleAt(now) != zone.info().confirmedAt();
   }
 
-  /** Such a zone would otherwise turn fresh when that time comes. */
+  /**
+   * Corrects a confirmation that is dated in the future, or the zone would turn fresh when that
+   * time comes.
+   */
   void mendDate(Name apex) {
     if (isMisdated(apex, replica.time())) {
       ZoneInfo info = requireNonNull(get(apex)).info();

@@ -88,7 +88,7 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
       long revision)
       implements UpstreamCommand {}
 
-  /** So many members have left a catalog, and stay until an operator confirms that. */
+  /** How many members have left a catalog. They stay until an operator confirms their removal. */
   record Hold(int leaving, Name example) {}
 
   /** Holds a removal, ahead of the additions that came with it. */

@@ -50,7 +50,7 @@ record Orders(StateContext replica, Views views) {
     return Call.await(views.readAtLeast(read(() -> views.latest().position()))).zones();
   }
 
-  /** The state's refusals tell of it too, so they wait like its results. */
+  /** Awaits an outcome and then the fence. A refusal also reveals state, so it waits too. */
   private <T> T shown(CompletableFuture<T> outcome, Duration patience) {
     T result;
     try {

@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
  * Gives requests their turns on a loop, and knows how long they wait for them. Any thread may call.
  */
 final class TimedTurns implements Executor {
-  /** So few requests are soon worked off, however long a stall has kept them. */
+  /** A queue of at most this many requests is soon worked off, however long a stall has kept it. */
   private static final int FEW = 64;
 
   private final Loop loop;

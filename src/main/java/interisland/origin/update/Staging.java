@@ -24,7 +24,10 @@ final class Staging {
   /** The leader drops an upload that has been silent for this many of its turns, about 15 s. */
   private static final int SILENT_TURNS = 150;
 
-  /** And after about 2 s if another waits. Its node then begins again if alive. */
+  /**
+   * The same limit while another upload waits, about 2 s. The dropped upload's node begins again if
+   * it is alive.
+   */
   private static final int SILENT_TURNS_IF_WANTED = 20;
 
   /**

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The state loop owns it.
  */
 public final class Uploads {
-  /** So many parts of the upload with this id. */
+  /** An upload's id, and how many of its parts are stored. */
   public record Upload(long id, int parts) {}
 
   private final StateContext replica;

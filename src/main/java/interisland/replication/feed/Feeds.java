@@ -153,7 +153,10 @@ public final class Feeds implements StateModule<FeedCommand> {
             });
   }
 
-  /** A measure visits every subscription, so with many it is done less often. */
+  /**
+   * Whether a measure is due. Each visits every subscription, so measures are rarer when there are
+   * many subscriptions.
+   */
   private boolean isMeasureDue() {
     if (--checksToMeasure > 0) {
       return false;
@@ -302,7 +305,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.isPromised(apex, digest, force);
   }
 
-  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  /**
+   * Whether the origin's zone list lacks the zone, and was made after this time on the origin's
+   * clock.
+   */
   public boolean isUnlistedAfter(String origin, Name apex, long time) {
     Feed feed = registry().feeds.get(origin);
     return feed != null

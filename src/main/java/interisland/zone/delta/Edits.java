@@ -55,7 +55,7 @@ public final class Edits {
     return this;
   }
 
-  /** The SOA after them. */
+  /** The zone's SOA after these edits. */
   public Rr soa() {
     return soa;
   }

@@ -16,7 +16,10 @@ public record Holding(long floor, List<Moment> awaited, long marksFrom) {
   /** At this time, this sequence was the origin's newest. */
   public record Moment(long sequence, long time) {}
 
-  /** Past the limit the newest moment gives way, so the zone only looks older than it is. */
+  /**
+   * This holding with one more awaited heartbeat. Past the limit the newest moment gives way, so
+   * the zone only looks older than it is.
+   */
   public Holding awaiting(Moment moment) {
     List<Moment> moments =
         new ArrayList<>(awaited.subList(0, Math.min(awaited.size(), MAX_AWAITED - 1)));

@@ -48,7 +48,10 @@ public record Giving(Context context, Registry registry) {
     return name.isWithin(suffix) && !name.equals(suffix);
   }
 
-  /** An island that may have forgotten orders about these names has nothing sure to hand over. */
+  /**
+   * Whether this island may sign the suffix over now. An island that may have forgotten orders
+   * about those names has nothing sure to hand over.
+   */
   private boolean isReady(Title title) {
     OwnSuffixes suffixes = context.suffixes();
     String taker = requireNonNull(title.newestOffer()).taker();

@@ -25,7 +25,10 @@ public final class Crowding {
   /** One forwarder adds at most one part in so many of its staleness bound to a zone's age. */
   private static final int PARTS_OF_A_BOUND = 16;
 
-  /** Subscribers cannot know their number, so the pause stays well short of what makes them ask. */
+  /**
+   * The most subscribers that lengthen the pause between heartbeats. A subscriber cannot know how
+   * many others there are, so the pause stays well short of the silence that makes it ask.
+   */
   private static final int MAX_COUNTED_SUBSCRIBERS = 16;
 
   private static final long RECOUNT_NANOS = 1_000_000_000;

@@ -143,7 +143,10 @@ public final class FeedSender {
     encodings = new Encodings(context);
   }
 
-  /** Plans a message for each subscriber, round after round. Those due the same share one. */
+  /**
+   * Plans a message for each subscriber, round after round. Subscribers that are due the same
+   * message share it.
+   */
   public void pump(Feed feed) {
     pump(feed, feed.subscribers.values());
   }
@@ -456,7 +459,10 @@ public final class FeedSender {
     }
   }
 
-  /** In the bulk lane, a relay would hold it back behind the very segments that wait for it. */
+  /**
+   * Plans a large transaction's next piece, in the quick lane. In the bulk lane, a relay would hold
+   * the piece behind the very segments that wait for it.
+   */
   private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot, boolean apart) {
     Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
     Instalment instalment = new Instalment(List.of(piece), true, apart);

@@ -101,7 +101,7 @@ public record Control(String origin, long session, Body body) {
   /** To an origin, in no session: asks whether it hides these zones, which it has forgotten. */
   public record Forgotten(List<ZonePattern> apexes) implements Body {}
 
-  /** From the origin, in no session: it hides these of them. */
+  /** From the origin, in no session: which of the zones in a {@link Forgotten} it hides. */
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
 
   /** To an origin, in no session: asks whether it knew these versions, which have no stamps. */

@@ -76,7 +76,7 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
     return new ListedDeeds(changes);
   }
 
-  /** Takes this for changes, and makes them to a list. */
+  /** Treats these entries as changes, and applies them to an earlier list. */
   public ListedDeeds onTopOf(@Nullable ListedDeeds before) {
     NavigableMap<Name, Entry> all = new TreeMap<>(entriesOf(before));
     all.putAll(entries);

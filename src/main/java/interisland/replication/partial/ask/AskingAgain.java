@@ -149,8 +149,8 @@ final class AskingAgain {
   }
 
   /**
-   * Asks for a comparison of a doubted zone. The request goes behind any names that are asked for
-   * again, so its answer says that all have come.
+   * Asks for a comparison of a doubted zone. The request is queued behind any names that are asked
+   * for again, so its reply proves that all those names have arrived.
    */
   private void compare(Origin origin, Name apex, Repairs.@Nullable Doubt doubt) {
     Zone zone = replica.zones().snapshot().get(apex);

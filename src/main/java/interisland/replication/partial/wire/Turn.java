@@ -36,7 +36,7 @@ public record Turn(int level, int weight) {
     return new Turn(Math.min(FIRST + bits(pending), LEVELS - 2), bits(recent));
   }
 
-  /** Each doubling of those who wait gains a level. */
+  /** The turn of a name that many requesters wait for. Each doubling of them gains a level. */
   public Turn sharedBy(long waiters) {
     return new Turn(Math.max(0, level - bits(waiters / 2)), weight);
   }

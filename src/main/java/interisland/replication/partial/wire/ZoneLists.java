@@ -57,7 +57,10 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  /**
+   * Whether the origin's zone list lacks the zone, and was made after this time on the origin's
+   * clock.
+   */
   default boolean isUnlistedAfter(String origin, Name apex, long time) {
     return false;
   }
