@@ -796,7 +796,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
-| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |
+| K95. One miss on a clean link sends 284 bundles out and 509 back, where the requirements allow one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |
 | K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | fixed | [notes](bugs/k96-apex-with-two-backlogs.md) |
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |

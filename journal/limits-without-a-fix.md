@@ -46,13 +46,13 @@ The rows below were first argued to have no fix.
 | K45 | A query with a forged address is the same datagram as a true one. | The gateway could ask for proof of the address, by TCP or a cookie, before it gives a ticket. That costs a round trip, and changes T1. |
 | K54 | Queries from two hosts behind one address look the same. | That anyone with a ticket's ID can fetch it is not argued. |
 | K59 | Thousands of addresses that ask for new names are what real demand looks like. | The queue at a relay could be shared out, which nobody has tried. |
-| K68, K81 | Going on past a failed transaction would skip serials, and going on past a fork would drop one side. The zone ages and an alarm is raised. | The brief leaves nothing to an operator, and never mentions one. That a fork needs a person is the project's own choice, though a sound one. `refill --retry` skips nothing, so it could be tried unasked. |
+| K68, K81 | Going on past a failed transaction would skip serials, and going on past a fork would drop one side. The zone ages and an alarm is raised. | The requirements leave nothing to an operator, and never mention one. That a fork needs a person is the project's own choice, though a sound one. `refill --retry` skips nothing, so it could be tried unasked. |
 | K111 | Nothing. That the known issues describe it is no argument. | The limit of 512 KiB is the product's own, and a whole replica serves such a name. So are the resolver's limit of names, and the time after which a failing name is given up. |
 | K117 | Nothing. | Ten tries of a NOTIFY are the product's choice, and not the protocol's. NSD at the wrap of serials [had a fix](bugs/nsd_stays_behind_after_serial_wraps.md) only in part, and [the rest](bugs/nsd_hangs_up_at_the_wrap.md) was mended by a second. |
 | K141 | What only the lost disks held looks like what was never written. A copy on another island would make each update wait for a link that is down for weeks. | Changes that `adopt` drops at a replica still exist there, and could be offered to the restored origin. |
 | K142 | A disk that dropped a write which it had reported as synced looks like one that never got it, while the write's other holders are down. | The two seconds that a snapshot can lose unseen are not argued, and another island usually does give away a rollback of all nodes. |
 | K146 | RFC 1982 orders serials only within half the circle, and a followed zone must keep its primary's. | Jumps in an island's own zones are not covered. |
-| K148 | Two origins share no order of events, and could agree on one only in a round trip. | Sending only a replica's own names does not require skipping their changes. That is a saving, and the brief did not ask for it. |
+| K148 | Two origins share no order of events, and could agree on one only in a round trip. | Sending only a replica's own names does not require skipping their changes. That is a saving, and the requirements did not ask for it. |
 | K149 | A majority that is wrong in the same way looks like one that is right. An authority that lies signs as one that does not. | One gateway that lies is not covered. |
 | K151 | The host's resolver chooses the timeout. | The host need not meet it if a living gateway takes over the dead one's address. That would be a new feature. |
 | K152 | A majority of clocks that step forward looks like an island that was down for that long. | A gateway that ran through the step has a monotonic clock. Only a restart or a paused machine hides the step. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On a link that lost nothing, one miss sent 283 bundles out and 510 back, where the brief allows one request bundle.
+On a link that lost nothing, one miss sent 283 bundles out and 510 back, where the requirements allow one request bundle.
 Each request and reply was followed by 192 repairs, spare repair treated it as five packets, and each report went four times or more.
 
 [Two earlier notes](bugs/quiet_link_cost.md) showed that no sender can do with 32 datagrams and also outlive a burst of 50. That is true, but the burst was the fault.

@@ -94,8 +94,24 @@ Held names were keyed with their first label first, so listing a subtree read ev
 ## One stored upload
 
 A file, a primary's copy and another island's copy now share `StoredUpload` for storing and building, and `CommandSeries` for proposing.
-The others on the list of repeated ideas stayed apart. `Staging`, `LargeUpload` and a primary's large delta store no upload: each part is applied at once, and becomes history. They now share `PackedPart`.
-`Inbox` parks messages that are out of order, and is a queue.
+Seven classes had looked like one idea, "a large thing in parts". They are three jobs, and each job is stored in one place.
+
+| job | a part is | stored by | users |
+|---|---|---|---|
+| a whole zone | kept as it came, and judged with the last | `StoredUpload`, with `ZoneAssembly` | `Uploads`, `Copies`, a first copy in `FollowedZones` |
+| a large transaction | checked and applied at once, and kept as history | the ledger's staged pieces | `Staging`, a large delta in `FollowedZones`, `FeedReceiver` |
+| a feed's messages | parked until it is due | `Inbox` | |
+
+A second reading asked whether the last two rows could use `StoredUpload` too. None of this was built, since each would change behaviour or add code.
+
+- **`Staging`** stores no part, only who is sending and how far they are. An upload is used whole by its last command. For a transaction that is the design that
+  [lost](large-transactions.md#three-designs), at 2.1 to 2.6 GiB against 641 to 671 MiB. Storing the parts as well as applying them would write each twice, and nothing would read the copy.
+- **A primary's large delta** is the same case. It does not share `Staging` either. That has one slot for the island, holds back updates, and has its sender start over when it is overtaken.
+  Deltas of many zones go side by side, and one that is overtaken is refused and fetched again. They share `PackedPart`, and with a feed's pieces `Ledger.draftForPart`.
+- **`LargeUpload`** stores nothing: it is the sender. `CommandSeries` keeps three commands in flight and ignores their results. Here each result names the next part, which may be the first again.
+- **`Inbox`** is two queues with no last part. It takes messages from the front while others arrive, and they are not parts of a zone. It would share one `put` and one `get`, and need a step in the converter for its keys.
+
+A primary's copy of only one part still comes in one command, and is built without being stored.
 
 ## Wrong guesses, and what was not built
 

@@ -25,10 +25,27 @@ Only the last was built. The others were judged by reading.
 About 1,000 more lines, most of them small methods and their comments, and 17 small objects for each feed. Speed was not measured: the owners only forward to the same fields.
 The row's fields are not grouped by owner, since the pinned list has their order.
 
-The rest of `replication.feed` was not split into publishing, subscribing and moving. `Feed` and `Registry` are used by all three and use classes of each, so those packages would form a cycle.
 `FeedSubscriber.State`, `Registry.Settings` and `Tenures.State` are still written by several classes.
 
 ## How it was checked
 
 Seeds 1 to 136 of the simulation ran on the commit before and the commit after. A planted copy of `Cbor` added up the CRC-32C of every feed row that was written.
 The totals were equal, and so was the sum over 159,477 rows. Seeds 71 and 98 failed, with the same messages, on both commits. Both have been mended since.
+
+## Splitting the package
+
+`replication.feed` still held 72 classes. Our first guess was that it could not be split: `Feed` and `Registry` are used by publishing, subscribing and moving, and use classes of each.
+That holds for three packages. But `jdeps` showed only three small cycles, of 8, 7 and 3 classes, and moving two static methods let the rest fall into layers.
+
+| package | classes | uses |
+|---|---|---|
+| `model` | 20 | `wire`, `state` |
+| `registry` | 13 | also `model` |
+| `publish`; `subscribe` | 10; 16 | also `registry`, and not each other |
+| `move` | 3 | also `publish` |
+| `replication.feed` itself | 10 | all of them |
+
+It made about 400 declarations public, 86 of them fields. `Moves`, `Tenures` and `Claims` are in `registry` and not in `move`, since they form a cycle with `Registry`.
+A subscriber's planned messages are in `model` and not in `publish`, for the same reason with `Feed`.
+
+Seeds 1 to 40 gave the same totals before and after: 842 faults, 57,005 answers, 5,183 updates and 6,153 tickets.

@@ -1,6 +1,6 @@
 # What has checked each promise
 
-The ids are those of the list of promises that was drawn from the brief and the manual of 0.3.0. Their first letter gives the subject: B the brief, A answers, U updates, F feeds and links, T tickets, S staleness, N nodes and disks,
+The ids are those of the list of promises that was drawn from the requirements and the manual of 0.3.0. Their first letter gives the subject: B the requirements, A answers, U updates, F feeds and links, T tickets, S staleness, N nodes and disks,
 R recovery, O orders, X other DNS servers, D protocols, G access, H health, L limits. All checks were made by models that had not written the code.
 
 ## A record of version 0.3.0
