@@ -140,7 +140,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [thin-links](thin-links.md) | a site at 2.4 kbit/s after a cut |
 | [ages-without-clocks](ages-without-clocks.md) | dating another island's word by round trips |
 | [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
-| [owners-of-a-feed](owners-of-a-feed.md) | giving each stored fact of a feed one owner, with the same bytes |
+| [owners-of-a-feed](owners-of-a-feed.md) | giving each stored fact of a feed one owner, with the same bytes; splitting the package |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
 ## The process
