@@ -243,7 +243,7 @@ final class FollowedZones {
 
   int advance(UpstreamCommand.Part part) {
     Name apex = part.advance().source().apex();
-    Draft draft = following(part.advance(), part.index() == 0 ? ledger::draft : ledger::resume);
+    Draft draft = following(part.advance(), zone -> ledger.draftForPart(zone, part.index()));
     if (part.index() > 0
         && !new Staged(part.series(), part.index(), draft.pieces()).equals(staged.get(apex))) {
       throw overtaken();
@@ -297,7 +297,10 @@ final class FollowedZones {
     return zone != null && zone.info().credibleAt(now) != zone.info().confirmedAt();
   }
 
-  /** Such a zone would otherwise turn fresh when that time comes. */
+  /**
+   * Corrects a confirmation that is dated in the future, or the zone would turn fresh when that
+   * time comes.
+   */
   void mendDate(Name apex) {
     if (isMisdated(apex, replica.time())) {
       ZoneInfo info = requireNonNull(get(apex)).info();

@@ -24,7 +24,10 @@ final class Staging {
   /** The leader drops an upload that has been silent for this many of its turns, about 15 s. */
   private static final int SILENT_TURNS = 150;
 
-  /** And after about 2 s if another waits. Its node then begins again if alive. */
+  /**
+   * The same limit while another upload waits, about 2 s. The dropped upload's node begins again if
+   * it is alive.
+   */
   private static final int SILENT_TURNS_IF_WANTED = 20;
 
   /**
@@ -113,7 +116,7 @@ final class Staging {
     Slot old = current(part.id());
     try {
       checkUpdatable.accept(old.zone());
-      Draft draft = part.index() == 0 ? ledger.draft(old.zone()) : ledger.resume(old.zone());
+      Draft draft = ledger.draftForPart(old.zone(), part.index());
       if (part.index() > 0 && !old.leadsTo(part.index(), draft)) {
         // Another change to the zone has slipped in, and the pieces are gone.
         doubts.clear();
