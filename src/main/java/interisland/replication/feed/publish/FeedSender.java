@@ -143,7 +143,10 @@ public final class FeedSender {
     encodings = new Encodings(context);
   }
 
-  /** Plans a message for each subscriber, round after round. Those due the same share one. */
+  /**
+   * Plans a message for each subscriber, round after round. Subscribers that are due the same
+   * message share it.
+   */
   public void pump(Feed feed) {
     pump(feed, feed.subscribers.values());
   }
@@ -456,7 +459,10 @@ public final class FeedSender {
     }
   }
 
-  /** In the bulk lane, a relay would hold it back behind the very segments that wait for it. */
+  /**
+   * Plans a large transaction's next piece, in the quick lane. In the bulk lane, a relay would hold
+   * the piece behind the very segments that wait for it.
+   */
   private Pipeline.Plan piece(Feed feed, Zone zone, long id, Cursor.Spot spot, boolean apart) {
     Step piece = requireNonNull(context.ledger().piece(zone.apex(), spot.sent() + 1, spot.piece()));
     Instalment instalment = new Instalment(List.of(piece), true, apart);
@@ -569,12 +575,7 @@ public final class FeedSender {
       }
     }
     if (!moves.isEmpty()) {
-      return new Pipeline.Plan(
-          SessionStream.QUICK,
-          feed.heartbeat.version(),
-          moves,
-          bytes,
-          () -> new FeedMessage.CopyEnds(proofs.narrow()));
+      return copyEnds(feed, SessionStream.QUICK, moves, bytes, proofs);
     }
     if (large == Cursor.NONE || !bulkDrained) {
       return null;
@@ -588,16 +589,25 @@ public final class FeedSender {
     bytes = parts.bytes() / parts.count();
     if (kept != null && index == parts.count() - 1) {
       moves.add(end(feed, large, kept, spot, proofs));
-      return new Pipeline.Plan(
-          SessionStream.BULK,
-          feed.heartbeat.version(),
-          moves,
-          bytes,
-          () -> new FeedMessage.CopyEnds(proofs.narrow()));
+      return copyEnds(feed, SessionStream.BULK, moves, bytes, proofs);
     }
 
     moves.add(new FeedCommand.Move(large, spot, spot.withPart(parts.folder(), index + 1)));
     return new Pipeline.Plan(SessionStream.BULK, feed.heartbeat.version(), moves, bytes, null);
+  }
+
+  private static Pipeline.Plan copyEnds(
+      Feed feed,
+      SessionStream lane,
+      List<FeedCommand.Move> moves,
+      long bytes,
+      Proofs<FeedMessage.CopyEnd> proofs) {
+    return new Pipeline.Plan(
+        lane,
+        feed.heartbeat.version(),
+        moves,
+        bytes,
+        () -> new FeedMessage.CopyEnds(proofs.narrow()));
   }
 
   /** Whether a copy that is still being made has a stored part that is yet to be sent. */

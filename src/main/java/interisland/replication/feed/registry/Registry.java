@@ -102,6 +102,9 @@ public final class Registry {
   /** The federation that the state is known to agree with. Bringing it to agree is idempotent. */
   private @Nullable Federation reconciled;
 
+  /** Whether the directory awaited joins when the claims were last worked out. */
+  private boolean awaitedJoins;
+
   /** The topology as the last log entry left it. */
   private @Nullable FeedTopology previous;
 
@@ -212,7 +215,8 @@ public final class Registry {
 
   @SuppressWarnings("ReferenceEquality") // as in topology()
   public void reconcile(Replicas replicas) {
-    if (reconciled != topology().federation) {
+    if (reconciled != topology().federation || awaitedJoins != context.directory().awaitsJoins()) {
+      awaitedJoins = context.directory().awaitsJoins();
       claims.reviewSoon();
     }
     claims.review(replicas, serving);
