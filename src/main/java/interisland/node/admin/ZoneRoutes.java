@@ -117,7 +117,8 @@ public final class ZoneRoutes implements RouteGroup {
     int own = Serials.of(requireNonNull(zone.soa()));
     Base base = base(call, received);
     boolean local = call.flag("local");
-    boolean handedOver = !local && isHandedOver(zone, call.flag("force"));
+    boolean awaited = !local && isAwaited(apex);
+    boolean handedOver = awaited && isHandedOver(zone, call.flag("force"));
     boolean keepSerial = handedOver || call.flag("keep_serial");
     int first = keepSerial ? own : orders.read(() -> serials.numbering(apex)).firstSerial(own);
     if (first != own) {
@@ -130,7 +131,7 @@ public final class ZoneRoutes implements RouteGroup {
       hideNew(apex);
     }
     var _ = Call.await(headroom.makeFor(apex, first), Orders.PATIENCE);
-    int serial = upload(zone, bound, keepSerial, base, local);
+    int serial = upload(zone, bound, keepSerial, base, local, awaited);
     call.json(
         200,
         Map.of(
@@ -146,21 +147,21 @@ public final class ZoneRoutes implements RouteGroup {
             orders.read(() -> island.feeds().isHidden(apex))));
   }
 
+  /** Whether a deed has promised this zone. Refuses a zone that is another island's to add. */
+  private boolean isAwaited(Name apex) {
+    return orders.read(
+        () -> {
+          island.directory().federation().requireOrigin(apex, island.state());
+          return island.feeds().isAwaited(apex);
+        });
+  }
+
   /**
    * Whether the file is the version that a deed promised, and no later serial may have been shown.
    * Refuses another version, unless it is forced.
    */
   private boolean isHandedOver(Zone file, boolean force) {
     Name apex = file.apex();
-    boolean awaited =
-        orders.read(
-            () -> {
-              island.directory().federation().requireOrigin(apex, island.state());
-              return island.feeds().isAwaited(apex);
-            });
-    if (!awaited) {
-      return false;
-    }
     byte[] digest = Ledger.Copy.of(file).digest();
     int serial = Serials.of(requireNonNull(file.soa()));
     return orders.read(
@@ -192,7 +193,12 @@ public final class ZoneRoutes implements RouteGroup {
 
   /** Returns the zone's serial. */
   private int upload(
-      Zone zone, long bound, boolean keepSerial, @Nullable Base base, boolean local) {
+      Zone zone,
+      long bound,
+      boolean keepSerial,
+      @Nullable Base base,
+      boolean local,
+      boolean awaited) {
     Name apex = zone.apex();
     long upload = random.nextLong();
     int parts =
@@ -202,7 +208,8 @@ public final class ZoneRoutes implements RouteGroup {
                 new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
     awaitBuilding(apex);
     return orders.give(
-        new OwnZoneCommand.Install(apex, upload, parts, bound, keepSerial, base, local));
+        new OwnZoneCommand.Install(
+            apex, upload, parts, bound, keepSerial, base, local, !local && !awaited));
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */

@@ -67,7 +67,7 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
-    ownZones.connect(feeds.localPlaces());
+    ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
     state.add(new SerialGuard(state, ledger, suffixes::bars, feeds::released));
     OrderHistory orders = state.add(new OrderHistory(state));

@@ -46,6 +46,8 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
    * Adds the zone whose {@link Part}s have all come.
    *
    * @param base that of its file, if it has one
+   * @param unawaited whether no deed awaited the zone when its file was read, so that the file has
+   *     been compared with none
    */
   record Install(
       Name apex,
@@ -54,8 +56,20 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
       long staleAfterMs,
       boolean keepSerial,
       @Nullable Base base,
-      boolean local)
+      boolean local,
+      boolean unawaited)
       implements OwnZoneCommand {
+    public Install(
+        Name apex,
+        long upload,
+        int parts,
+        long staleAfterMs,
+        boolean keepSerial,
+        @Nullable Base base,
+        boolean local) {
+      this(apex, upload, parts, staleAfterMs, keepSerial, base, local, false);
+    }
+
     public Install(
         Name apex,
         long upload,

@@ -49,6 +49,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
   private final Predicate<Name> followsPrimary;
   private final Uploads uploads;
   private @Nullable LocalPlaces localPlaces;
+  private @Nullable Predicate<Name> isAwaited;
   private Set<OwnZoneCommand.Abandon> lastSeen = Set.of();
   private long lookedAt;
 
@@ -68,8 +69,9 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     this.infoChanged = infoChanged;
   }
 
-  /** Call it before the log runs. */
-  public void connect(LocalPlaces places) {
+  /** Call it before the log runs. The predicate says whether a deed awaits a zone. */
+  public void connect(LocalPlaces places, Predicate<Name> awaited) {
+    isAwaited = awaited;
     localPlaces = places;
   }
 
@@ -193,6 +195,13 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     checkFollows(install.apex(), upload, install.local());
     if (upload.parts() == 0) {
       throw new Refusal(Refusal.Reason.INVALID, "an upload needs at least one part");
+    }
+    if (install.unawaited() && requireNonNull(isAwaited).test(install.apex())) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the deed of "
+              + install.apex()
+              + " came while this file was on its way; add it again, so that the two are compared");
     }
     return create(
         uploads.result(install.apex(), upload, numbering(install.apex(), install.keepSerial())),

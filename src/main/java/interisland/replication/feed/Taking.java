@@ -52,6 +52,7 @@ record Taking(Context context, Registry registry, Hiding hiding) {
         take(suffix, old, deed, sealed == null ? null : read(suffix, sealed));
       } else if (deed != null && old != null && !deed.continues(old)) {
         tenures.awaitList(suffix);
+        tenures.endWaitForPapers(suffix);
       }
     }
     return true;
@@ -87,19 +88,24 @@ record Taking(Context context, Registry registry, Hiding hiding) {
 
   private void take(Name suffix, @Nullable Deed old, Deed deed, @Nullable Papers papers) {
     OwnSuffixes suffixes = context.suffixes();
+    Tenures tenures = registry.tenures;
     boolean gained = old == null || !deed.continues(old);
     if (papers != null) {
       // An island that was formed from an export has had the deed without knowing what it promised.
-      boolean unchecked = !gained && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix);
+      boolean unchecked = !gained && !suffixes.wasRestored() && tenures.awaitsPapers(suffix);
       boolean open = inherit(suffix, papers, gained);
-      if (gained || unchecked) {
+      if (gained || (unchecked && suffixes.awaitsPublish(suffix))) {
         suffixes.arrived(suffix, !open);
       }
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
           .forEach(apex -> await(apex, unchecked));
+      tenures.endWaitForPapers(suffix);
     } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
       suffixes.arrived(suffix, true);
+      if (!deed.giver().equals(Deed.NOBODY) && !suffixes.wasRestored()) {
+        tenures.awaitPapers(suffix);
+      }
       if (old != null && !deed.giver().equals(Deed.NOBODY)) {
         await(Papers.unknown(suffix).apexes().getFirst(), false);
       }

@@ -6,6 +6,7 @@ import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
@@ -45,7 +46,10 @@ final class Tenures {
     /** Our outdated zones that are as a deed of ours named them. */
     SortedSet<Name> handedOver = new TreeSet<>();
 
-    /** The first digests of the zones that were added under a closed suffix with no promise. */
+    /** Our suffixes whose deeds have come ahead of their papers. */
+    SortedSet<Name> papersDue = new TreeSet<>();
+
+    /** The first digests of the zones that were added under those suffixes. */
     SortedMap<Name, byte[]> addedAs = new TreeMap<>();
 
     /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
@@ -117,6 +121,23 @@ final class Tenures {
     state.unlisted.add(name);
   }
 
+  void awaitPapers(Name suffix) {
+    state.papersDue.add(suffix);
+  }
+
+  /** Whether the papers of the name's deed may be still to come. */
+  boolean awaitsPapers(Name name) {
+    Deed deed = deeds.of(name);
+    return deed != null && state.papersDue.contains(deed.suffix());
+  }
+
+  /** The papers have been read, or the suffix has left. */
+  void endWaitForPapers(Name suffix) {
+    if (state.papersDue.remove(suffix)) {
+      state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
+    }
+  }
+
   /** A zone has been added or replaced here, from a file, a primary or a resolver. */
   void replaced(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
@@ -133,8 +154,9 @@ final class Tenures {
       if (promise.matches(zone.head().digest())) {
         acknowledge(apex, promise);
       }
-    } else if (zone.whole() && context.suffixes().awaitsPublish(apex)) {
-      state.addedAs.put(apex, zone.head().digest()); // the deed's papers may be still to come
+    }
+    if (SerialGuard.isNumberedBy(context.island(), zone) && awaitsPapers(apex)) {
+      state.addedAs.put(apex, zone.head().digest());
     }
   }
 

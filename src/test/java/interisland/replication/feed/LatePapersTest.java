@@ -1,0 +1,123 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.zones.OwnZoneCommand;
+import interisland.origin.zones.OwnZones;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A zone's file is compared with its deed's papers, however late those come. */
+class LatePapersTest {
+  private static final String FARM = "farm.earth.";
+  private static final Name APEX = Name.of(FARM);
+
+  private final Archipelago sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+  private final Island earth = sea.found("earth");
+  private final Island mars = sea.found("mars", "*.earth.");
+
+  /** An export from before Earth's last update. */
+  private final Zone early = Archipelago.zone(FARM, 3, 1);
+
+  @BeforeEach
+  void updateTheZoneAfterItsExport() {
+    earth.add(FARM, 3);
+    earth.edit(FARM);
+  }
+
+  @Test
+  void aFileThatWasOnItsWayWhenThePapersCameIsRefused() {
+    Island luna = formLunaWithoutThePapers();
+    var zones =
+        new OwnZones(
+            luna.replica.state, luna.ledger, luna.directory::federation, _ -> {}, _ -> false);
+    luna.replica.state.add(zones).connect(luna.feeds.localPlaces(), luna.feeds::isAwaited);
+    luna.order(new OwnZoneCommand.Part(APEX, 1, 0, CopyCodec.encode(early).next(), true, false));
+    deliverThePapers();
+
+    var install = new OwnZoneCommand.Install(APEX, 1, 1, 60_000, false, null, false, true);
+    assertThatThrownBy(() -> luna.order(install)).hasMessageContaining("add it again");
+    assertThat(luna.feeds.isAwaited(APEX)).isTrue();
+    assertThat(luna.zone(FARM)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlyExportIsWithheldThoughTheOperatorOpenedTheSuffix(boolean opensFirst) {
+    Island luna = formLunaWithoutThePapers();
+    addAndOpen(luna, early, opensFirst);
+    deliverThePapers();
+    earth.order(new FeedCommand.Release(APEX));
+    sea.run(70_000);
+
+    assertThat(earth.suffixes.outdatedZones()).as("the update's only copy").containsExactly(APEX);
+    assertThat(luna.suffixes.outdatedZones()).containsExactly(APEX);
+    assertThat(luna.suffixes.closed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRightExportEndsTheMoveThoughTheOperatorOpenedTheSuffix(boolean opensFirst) {
+    Zone promised = earth.zone(FARM);
+    Island luna = formLunaWithoutThePapers();
+    addAndOpen(luna, promised, opensFirst);
+    luna.edit(FARM);
+    deliverThePapers();
+
+    requireMoved(luna);
+  }
+
+  @Test
+  void soDoesItAtAnIslandThatWasGivenTheDeedInAnExport() {
+    Zone promised = earth.zone(FARM);
+    Island luna = sea.found("luna");
+    signWhileLunaIsCutOff();
+    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    luna.replica.entry(() -> luna.install(promised));
+    luna.edit(FARM);
+    deliverThePapers();
+
+    requireMoved(luna);
+  }
+
+  private void requireMoved(Island luna) {
+    assertThat(luna.suffixes.outdatedZones()).isEmpty();
+    assertThat(earth.suffixes.outdatedZones()).isEmpty();
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
+  private static void addAndOpen(Island island, Zone file, boolean opensFirst) {
+    if (opensFirst) {
+      island.order(new FeedCommand.Open(List.of(APEX)));
+    }
+    island.replica.entry(() -> island.install(file));
+    island.order(new FeedCommand.Open(List.of(APEX)));
+    island.restart();
+  }
+
+  private void signWhileLunaIsCutOff() {
+    sea.couriers.holdUp("luna");
+    sea.offer(FARM, "luna");
+    sea.run(70_000);
+  }
+
+  private Island formLunaWithoutThePapers() {
+    signWhileLunaIsCutOff();
+    sea.federation = earth.directory.federation();
+    return sea.found("luna");
+  }
+
+  private void deliverThePapers() {
+    sea.couriers.release("luna");
+    sea.run(70_000);
+  }
+}
