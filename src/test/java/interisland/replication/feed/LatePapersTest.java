@@ -8,6 +8,7 @@ import interisland.dtn.directory.DirectoryCommand;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import java.util.List;

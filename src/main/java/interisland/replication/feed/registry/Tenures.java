@@ -122,18 +122,18 @@ public final class Tenures {
     state.unlisted.add(name);
   }
 
-  void awaitPapers(Name suffix) {
+  public void awaitPapers(Name suffix) {
     state.papersDue.add(suffix);
   }
 
   /** Whether the papers of the name's deed may be still to come. */
-  boolean awaitsPapers(Name name) {
+  public boolean awaitsPapers(Name name) {
     Deed deed = deeds.of(name);
     return deed != null && state.papersDue.contains(deed.suffix());
   }
 
   /** The papers have been read, or the suffix has left. */
-  void endWaitForPapers(Name suffix) {
+  public void endWaitForPapers(Name suffix) {
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
     }
