@@ -164,6 +164,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
 | [checking-excerpts-and-votes](checking-excerpts-and-votes.md) | a second look at excerpts of the directory, votes to skip, refills and the stopwatch |
 | [checking-fleets-and-sites](checking-fleets-and-sites.md) | a second look at local zones, shared changes, plan differences and the operator's new commands |
+| [checking-pages-coder-and-papers](checking-pages-coder-and-papers.md) | a second look at tickets in pages, drafts, the coder and AF_XDP, and files that were never compared with their deed |
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
@@ -607,6 +608,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move-goes-below-local-serial` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
+| `late-papers-check-no-file` | fixed | [notes](checking-pages-coder-and-papers.md#the-loss) |
+| `damaged-key-id-blames-the-keys` | open | [notes](checking-pages-coder-and-papers.md#a-false-alarm) |
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |

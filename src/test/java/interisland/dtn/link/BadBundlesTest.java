@@ -2,6 +2,7 @@ package interisland.dtn.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
@@ -66,6 +67,21 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
 
     assertThat(link.receive(damaged)).isEmpty();
     assertThat(alarms.active()).singleElement().asString().contains("3 bundles", "damaged");
+  }
+
+  @Test
+  @KnownBug("damaged-key-id-blames-the-keys")
+  void oneBundleWithADamagedKeyIdRaisesNone() {
+    replayed.complete(null);
+    byte[] damaged = probe(NOW);
+    damaged[damaged.length - 1 - Keyring.MAC_BYTES] ^= 1;
+
+    assertThat(link.receive(probe(NOW))).isPresent();
+    assertThat(link.receive(damaged)).isEmpty();
+    assertThat(link.receive(probe(NOW))).isPresent();
+    scheduler.runFor(100);
+
+    assertThat(alarms.active()).as("damaged-key-id-blames-the-keys").isEmpty();
   }
 
   @Test
