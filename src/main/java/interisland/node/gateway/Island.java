@@ -68,7 +68,7 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
-    ownZones.connect(feeds.localPlaces());
+    ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
     state.add(
         new SerialGuard(state, ledger, suffixes::bars, suffixes.local()::everHad, feeds::released));
