@@ -23,6 +23,9 @@ final class Availability {
   /** The process of each node that last met a full disk. */
   private final Map<Machine, Life> starved = new HashMap<>();
 
+  /** The same, for a disk that was full or nearly so. */
+  private final Map<Machine, Life> cramped = new HashMap<>();
+
   private int networkFaults;
   private long networkSoundSince;
 
@@ -55,6 +58,14 @@ final class Availability {
             > (unchanged ? voters.size() / 2 : voters.size() - 1);
   }
 
+  /** Whether the node can read, and a full disk keeps it from saving a ticket. */
+  boolean lacksOnlyRoom(Machine machine) {
+    ClusterStatus status = machine.gateway().cluster().status();
+    return machine.gateway().fence().mayAnswer()
+        && machine.life().equals(cramped.get(machine))
+        && (status.diskNearlyFull() || status.condition() == ClusterStatus.Condition.STOPPED);
+  }
+
   private boolean isLongSound(Machine machine) {
     Sound known = sound.get(machine);
     return known != null && site.world.millis() - known.since > GRACE_MS;
@@ -74,6 +85,9 @@ final class Availability {
       }
       if (machine.isUp() && machine.disk.freeBytes() == 0) {
         starved.put(machine, machine.life());
+      }
+      if (machine.isUp() && machine.disk.freeBytes() <= Faults.NEARLY_FULL_BYTES) {
+        cramped.put(machine, machine.life());
       }
       if (sound.containsKey(machine)
           && machine.life().equals(starved.get(machine))

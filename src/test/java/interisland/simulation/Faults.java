@@ -49,6 +49,7 @@ final class Faults {
     KEY_ROTATION
   }
 
+  static final long NEARLY_FULL_BYTES = 100 << 20;
   private static final long ROOMY_BYTES = 1L << 40;
 
   private static final List<Long> CLOCK_JUMPS =
@@ -165,7 +166,7 @@ final class Faults {
       case OLD_DISK, EMPTY_DISK, DAMAGED_DISK -> forget(kind, machine);
       case FULL_DISK -> {
         MemoryDisk disk = machine.disk;
-        disk.setFreeBytes(random.nextBoolean() ? 0 : 100 << 20);
+        disk.setFreeBytes(random.nextBoolean() ? 0 : NEARLY_FULL_BYTES);
         boolean copied = hasSecondCopies(disk);
         undo(
             machine + " has room",

@@ -8,6 +8,7 @@ import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -88,19 +89,24 @@ final class Hosts {
 
   /**
    * Asks for one of the island's own names, which a machine that is obliged must answer in time.
+   * Until `resume` that name is a miss, which a full disk may refuse, but just as promptly.
    */
   void askLocal(Machine machine, BooleanSupplier obliged) {
     Question question = new Question(workload.host(workload.pick(own).apex), Type.A, false);
     List<Reply> got = new ArrayList<>();
     boolean mayMiss = awaitsResume.getAsBoolean();
-    askDns(machine, question, got::add);
+    AtomicBoolean refusedByDisk = new AtomicBoolean();
+    askDns(
+        machine, question, got::add, () -> refusedByDisk.set(availability.lacksOnlyRoom(machine)));
     site.world.outside.schedule(
         Availability.DEADLINE_MS,
         () -> {
           if (obliged.getAsBoolean()) {
             timed++;
             referee.require(
-                !got.isEmpty() && (mayMiss || got.getFirst().status() != Answer.Status.MISS),
+                got.isEmpty()
+                    ? mayMiss && refusedByDisk.get()
+                    : mayMiss || got.getFirst().status() != Answer.Status.MISS,
                 Invariant.P5_LOCAL_NAMES_AT_ONCE,
                 () -> machine + " did not answer " + question + " in time");
           }
@@ -119,11 +125,11 @@ final class Hosts {
     if (question.confirm() || random.nextBoolean()) {
       askHttp(machine, question, then);
     } else {
-      askDns(machine, question, then);
+      askDns(machine, question, then, () -> {});
     }
   }
 
-  private void askDns(Machine machine, Question question, Consumer<Reply> then) {
+  private void askDns(Machine machine, Question question, Consumer<Reply> then, Runnable refused) {
     Message query = new Message(1);
     query.getHeader().setFlag(Flags.RD);
     query.addRecord(
@@ -142,14 +148,15 @@ final class Hosts {
         wire,
         bytes ->
             Reply.ofDns(bytes)
-                .ifPresent(
+                .ifPresentOrElse(
                     reply -> {
                       answers.judge(machine, before, question, reply);
                       if (reply.status() == Answer.Status.MISS) {
                         holders.issued(requester, question, reply.ticket());
                       }
                       then.accept(reply);
-                    }));
+                    },
+                    refused));
   }
 
   private void askHttp(Machine machine, Question question, Consumer<Reply> then) {
