@@ -9,8 +9,10 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 
+import machines
 import world
 from clients import now
 
@@ -27,7 +29,14 @@ NODE_FAULTS = [
     "fullall",
     "turns",
     "member",
+    "power",
+    "powerall",
+    "slow",
+    "slowall",
+    "clock",
+    "clockall",
 ]
+LONE_FAULTS = ["kill", "pause", "power", "slow", "full"]  # those that an island of one survives
 LINK_FAULTS = ["link", "relay", "drain"]
 ORDERS = [
     "subscribe",
@@ -56,7 +65,8 @@ class Operator:
         }
         self.busy = {island: threading.Lock() for island in world.WHOLE}
         self.group = {node: 5001 + n for n, node in enumerate(clients.nodes)}
-        self.backlog, self.cpus = 0, {}
+        self.backlog, self.backlog_sent, self.cpus = 0, 0, {}
+        self.disks, self.dials, self.wiring = {}, {}, None
         self.unswitched = [*world.WHOLE, "orbiter"] if "switch" in options.faults else []
         self.rng.shuffle(self.unswitched)
         zones = {
@@ -88,24 +98,27 @@ class Operator:
         for node in running:
             os.kill(self.c.nodes[node]["pid"], signal.SIGKILL)
             os.waitpid(self.c.nodes[node]["pid"], 0)
-        if {"cut", "oneway", "pair"} & set(self.options.faults):
+        faults = set(self.options.faults)
+        if {"cut", "oneway", "pair"} & faults:
             self.nft(
-                "table inet t {\nchain cuts {\n}\nchain out {\ntype filter hook output priority 0\n"
+                "table inet t {\n"
+                + "".join(f"chain {island} {{\n}}\n" for island in world.WHOLE)
+                + "chain out {\ntype filter hook output priority 0\n"
                 + rules
-                + "jump cuts\n}\n}\n"
+                + "".join(f"jump {island}\n" for island in world.WHOLE)
+                + "}\n}\n"
             )
-        if {"full", "fullall"} & set(self.options.faults):
+        if self.options.xdp:
+            ports = {node: self.c.port(node) for node in self.c.island("mars")}
+            self.wiring = machines.Wiring(self.lab, ports)
+        if {"slow", "slowall", "clock", "clockall"} & faults:
+            machines.shell("mount -t tmpfs none /dev/shm")  # libfaketime leaves files there
+            self.dials = {node: machines.Dials(self.lab, node) for node in self.c.nodes}
+        if {"full", "fullall", "power", "powerall"} & faults:
             for node in self.c.nodes:
-                folder, saved = self.lab / node, self.lab / "saved"
-                folder.rename(saved)
-                folder.mkdir()
-                subprocess.run(
-                    f"mount -t tmpfs -o size=1200m none {folder} && cp -a {saved}/. {folder} && rm -r {saved}",
-                    shell=True,
-                    check=True,
-                )
+                self.disks[node] = machines.Disk(self.lab / node, 1200 + self.options.names // 1000)
                 if node in running:
-                    self.command("vouch", folder / "node.toml")
+                    self.command("vouch", self.lab / node / "node.toml")
         for node in running:
             self.start(node)
         assert all(map(self.await_health, running)), "the lab did not start"
@@ -118,6 +131,7 @@ class Operator:
                 [*own, *group, self.product, "node", self.lab / node / "node.toml"],
                 stdout=log,
                 stderr=log,
+                env=os.environ | (self.dials[node].environment if self.dials else {}),
             )
         self.c.note("start", node=node)
 
@@ -127,6 +141,23 @@ class Operator:
                 self.c.note("died", node=node, code=process.returncode)
             process.kill()
             process.wait()
+
+    def sync(self, node):
+        """Saves what the operator did to a folder from a later power cut."""
+        if self.disks:
+            self.disks[node].sync()
+
+    def cut_power(self, nodes):
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGSTOP)
+        for node in nodes:
+            self.disks[node].cut_power()
+        for node in nodes:
+            self.kill(node)
+            self.disks[node].restore_power()
+        self.rest(0, 2)
+        for node in nodes:
+            self.start(node)
 
     def await_health(self, node, seconds=60):
         began = now()
@@ -156,12 +187,12 @@ class Operator:
     def rest(self, least, most):
         time.sleep(max(0, min(self.rng.uniform(least, most), (self.c.end - now()) / 1e6)))
 
-    def cut(self, pairs):
+    def cut(self, island, pairs):
         peer = {node: self.c.nodes[node]["peer"].split(":")[1] for node in self.c.nodes}
         self.nft(
             "".join(
-                f"add rule inet t cuts ct mark {self.group[a]} ct direction original meta l4proto {{ tcp, udp }} th dport {peer[b]} drop\n"
-                f"add rule inet t cuts ct mark {self.group[b]} ct direction reply meta l4proto {{ tcp, udp }} th sport {peer[a]} drop\n"
+                f"add rule inet t {island} ct mark {self.group[a]} ct direction original meta l4proto {{ tcp, udp }} th dport {peer[b]} drop\n"
+                f"add rule inet t {island} ct mark {self.group[b]} ct direction reply meta l4proto {{ tcp, udp }} th sport {peer[a]} drop\n"
                 for a, b in pairs
             )
         )
@@ -171,6 +202,7 @@ class Operator:
         leader = next((n for n in members if self.c.status(n)["role"] == "leader"), members[0])
         node = leader if self.rng.random() < 0.5 else self.rng.choice(members)
         others, data = [n for n in members if n != node], self.lab / node / "data"
+        struck = members if what.endswith("all") else [node]
         with self.span(what, island=island, node=node, leader=leader) as facts:
             if what in ("kill", "empty", "old"):
                 if what == "old":
@@ -183,7 +215,32 @@ class Operator:
                 if what != "kill":
                     shutil.rmtree(data)
                     os.rename(f"{data}.old", data) if what == "old" else data.mkdir(0o700)
+                    self.sync(node)
                 self.start(node)
+            elif what in ("power", "powerall"):
+                self.cut_power(struck)
+            elif what in ("slow", "slowall"):
+                facts["ms"] = self.rng.choice([50, 200, 500, 1500])
+                for each in struck:
+                    self.dials[each].delay_syncs(facts["ms"])
+                self.rest(4, 10)
+                for each in struck:
+                    self.dials[each].delay_syncs(0)
+                # Syncs that are still waiting would show an acknowledgement that came too early.
+                if self.disks and self.rng.random() < 0.5:
+                    facts["power"] = now()
+                    self.cut_power(struck)
+            elif what in ("clock", "clockall"):
+                # A lab's time stops at its start, so only a minority is set back.
+                facts["step"] = self.rng.choice(
+                    ["+45", "+20m", "+400d"] + ["-45", "-1h"] * (what == "clock")
+                )
+                for each in struck:
+                    self.dials[each].step_clock(facts["step"])
+                self.rest(5, 12)
+                for each in struck:
+                    self.dials[each].step_clock("+0")
+                time.sleep(1.5)
             elif what == "pause":
                 self.processes[node].send_signal(signal.SIGSTOP)
                 self.rest(0.2, 7)
@@ -197,11 +254,11 @@ class Operator:
                     if what == "oneway"
                     else out[:1] + back[:1]
                 )
-                self.cut(facts["pairs"])
+                self.cut(island, facts["pairs"])
                 facts["from"] = now()
                 self.rest(1, 7)
                 facts["to"] = now()
-                self.nft("flush chain inet t cuts\n")
+                self.nft(f"flush chain inet t {island}\n")
             elif what == "killall":
                 for each in self.rng.sample(members, len(members)):
                     self.kill(each)
@@ -215,10 +272,7 @@ class Operator:
                         self.start(each)
                         self.rest(*self.options.rest)
             elif what in ("full", "fullall"):
-                fillers = [
-                    self.lab / each / "filler"
-                    for each in (members if what == "fullall" else [node])
-                ]
+                fillers = [self.lab / each / "filler" for each in struck]
                 facts["left"] = left = self.rng.choice([0, 0, 20 << 20, 150 << 20])
                 for filler in fillers:
                     with open(filler, "wb") as file, suppress(OSError):
@@ -252,6 +306,7 @@ class Operator:
             listed = "".join(f'{n} = "{self.c.nodes[n]["peer"]}"\n' for n in self.c.island(island))
             if node == new:
                 config.write_text(config.read_text().split("[members]")[0] + "[members]\n" + listed)
+        self.sync(new)
         self.start(new)
         add, way = {"add": {"name": new, "address": self.c.nodes[new]["peer"]}}, self.rng.randrange(
             3
@@ -299,14 +354,20 @@ class Operator:
                 ]
             )
             self.link("down", *ends)
-            while (
-                what == "drain"
-                and self.backlog < self.options.backlog
-                and self.c.backlog("big.earth.", self.backlog, 500)
-            ):
-                self.backlog += 500
+            if what == "drain":
+                self.write_backlog()
             self.rest(2, 22)
             self.link("up", *ends)
+
+    def write_backlog(self):
+        """A call that fails may have been saved in part, so its transactions are never sent again."""
+        while self.backlog < self.options.backlog and now() < self.c.end:
+            node = self.rng.choice(self.members["earth"])
+            if self.c.backlog(node, "big.earth.", self.backlog_sent, 500):
+                self.backlog += 500
+            else:
+                time.sleep(1)
+            self.backlog_sent += 500
 
     def order(self, island, path, body=b"", done=(), seconds=90):
         """Gives an order until a gateway confirms it. `done` has the codes that mean that an earlier try took effect."""
@@ -603,7 +664,7 @@ class Operator:
                     config.with_suffix(".edit").replace(config)
 
     def jobs(self):
-        """Faults strike one island at a time, beside the link's faults and two operators."""
+        """Faults strike one island at a time, or each by itself, beside the link's faults and two operators."""
 
         def repeat(kinds, least, most, act):
             def job():
@@ -616,19 +677,25 @@ class Operator:
 
             return job
 
-        def strike(what):
-            island = self.rng.choice(self.options.strike)
+        def strike(islands, what):
+            island = self.rng.choice(islands)
             with self.busy[island]:
                 self.node_fault(island, what)
 
         def chosen(kinds):
             return [kind for kind in kinds if kind in self.options.faults]
 
+        def striker(islands):
+            kinds = chosen(LONE_FAULTS if islands == ["luna"] else NODE_FAULTS)
+            rest = (10, 30) if islands == ["luna"] else self.options.rest
+            return repeat(kinds, *rest, partial(strike, islands))
+
+        apart = [[island] for island in world.WHOLE]
         restoring = chosen(ORDERS[-2:])
         slow = chosen(["hide", "move", "calloff", "remove", "load"]) + restoring
         return [
             self.switch_all,
-            repeat(chosen(NODE_FAULTS), *self.options.rest, strike),
+            *map(striker, apart if self.options.at_once else [self.options.strike]),
             repeat(chosen(LINK_FAULTS), 8, 25, self.link_fault),
             repeat(slow, 0, 3, self.give),
             repeat(

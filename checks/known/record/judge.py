@@ -9,10 +9,12 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from pathlib import Path
 
+import faults
 import model
 import wire
 import world
 from clients import SOURCES
+from machines import HOSTS
 from model import NEVER, rank
 
 REPLY, LOOKUP = struct.Struct("<qqII48sHBBBBBB16s"), struct.Struct("<qiiIBBBx")
@@ -22,22 +24,7 @@ S = 1_000_000
 SPREAD = (
     40 * S
 )  # how long an order may take to reach another island, after the last fault that was in its way
-NODE_FAULTS = (
-    "kill",
-    "pause",
-    "cut",
-    "oneway",
-    "pair",
-    "killall",
-    "empty",
-    "old",
-    "full",
-    "fullall",
-    "turns",
-    "member",
-    "restore",
-    "switch",
-)
+NODE_FAULTS = (*faults.NODE_FAULTS, "restore", "switch")
 
 
 def tuples(records):
@@ -53,6 +40,7 @@ class Judge:
             self.events[event["kind"]].append(event)
         self.begin = self.events["begin"][0]
         self.options, self.spans = self.begin["options"], self.events["span"]
+        world.grow(self.options["names"])
         self.questions = [tuple(line.split()) for line in (self.folder / "questions.txt").open()]
         self.replies = {
             island: (self.folder / f"{island}.replies").read_bytes() for island in world.WHOLE
@@ -84,6 +72,7 @@ class Judge:
         for step in (
             self.read_histories,
             self.updates,
+            self.backlog,
             self.read_udp,
             self.read_tcp,
             self.read_http,
@@ -95,6 +84,7 @@ class Judge:
             self.health,
             self.times,
             self.switches,
+            self.ways,
         ):
             step()
 
@@ -346,6 +336,25 @@ class Judge:
                 earliest.append(min(earliest[-1], times[serial]))
             self.replaced[zone] = serials, earliest[::-1]
 
+    def backlog(self):
+        """The model knows a backlog's bulk only by digests, so those must be what was sent."""
+        sent = {e["mark"]: e["bulk"] for e in self.events["update"] if e["how"] == "backlog"}
+        present = set()
+        for serial, (_, gone, new) in sorted(self.histories["big.earth."].steps.items()):
+            for mark in {record[2] for record in new[0]} & sent.keys():
+                turn, (deleted, added) = int(mark.split("-")[1]), sent[mark]
+                present.add(turn)
+                self.counts["B7 transactions of a backlog"] += 1
+                if (gone[1], new[1]) != (deleted * (turn - 4000 in present), added):
+                    self.fail("U2 B7 B9", "a step's bulk is not what was sent", f"{serial} {mark}")
+
+    def ways(self):
+        for e in self.events["xdp"]:
+            direct = len(self.replies["mars"]) // REPLY.size - e["by_socket"]
+            self.counts["XDP replies that went round the stack"] = direct
+            if direct <= 0:
+                self.fail("-", "the harness failed", "no reply came by AF_XDP")
+
     @staticmethod
     def start_of_life(history, serial):
         """The first serial since the last restore. A ceiling starts 100 million above it or later."""
@@ -503,6 +512,7 @@ class Judge:
         stamps = {}
         for island, replies in self.replies.items():
             nodes = self.begin["nodes"][island]
+            sources = HOSTS if self.options["xdp"] and island == "mars" else SOURCES
             for (
                 sent,
                 got,
@@ -546,7 +556,7 @@ class Judge:
                 elif error == 22:
                     self.pending(
                         nodes[node],
-                        SOURCES[source],
+                        sources[source],
                         sent,
                         got,
                         *self.questions[question],

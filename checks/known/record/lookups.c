@@ -1,8 +1,8 @@
 // Sends UDP lookups at an uneven rate from 16 addresses, and records each
 // lookup and each reply. A lookup goes to the next gateway after 20 ms of
 // silence or a refusal, tries each once, and ends after 2 s. Usage: lookups
-// QUESTIONS MIX RATES OUT_PREFIX PORT...     RATES has the rate of each tenth
-// of a second.
+// QUESTIONS MIX RATES OUT_PREFIX FIRST_SOURCE ADDRESS:PORT...
+// RATES has the rate of each tenth of a second.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <stdint.h>
@@ -198,8 +198,10 @@ static void receive(int index, FILE *replies) {
 }
 
 int main(int argc, char **argv) {
-  if (argc < 6 || argc > 5 + NODES)
-    return fputs("usage: lookups QUESTIONS MIX RATES OUT PORT...\n", stderr), 2;
+  if (argc < 7 || argc > 6 + NODES) {
+    fputs("usage: lookups QUESTIONS MIX RATES OUT SOURCE GATEWAY...\n", stderr);
+    return 2;
+  }
   for (uint32_t i = 0; i < 256; i++) {
     crc_table[i] = i;
     for (int k = 0; k < 8; k++)
@@ -214,12 +216,15 @@ int main(int argc, char **argv) {
     packets[count++] = questions + at;
   FILE *lookups = open_file(argv[4], ".lookups", "wb"),
        *replies = open_file(argv[4], ".replies", "wb");
-  for (; nodes < argc - 5; nodes++)
+  for (; nodes < argc - 6; nodes++) {
+    char *port = argv[6 + nodes], *host = strsep(&port, ":");
     address[nodes] = (struct sockaddr_in){
-        AF_INET, htons(atoi(argv[5 + nodes])), {htonl(INADDR_LOOPBACK)}, {0}};
+        AF_INET, htons(atoi(port)), {inet_addr(host)}, {0}};
+  }
+  uint32_t source = inet_network(argv[5]);
   int poller = epoll_create1(0), buffer = 32 << 20;
   for (int i = 0; i < SOCKETS; i++) {
-    struct sockaddr_in own = {AF_INET, 0, {htonl(0x7F010001 + i)}, {0}};
+    struct sockaddr_in own = {AF_INET, 0, {htonl(source + i)}, {0}};
     sockets[i] = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
     if (bind(sockets[i], (void *)&own, sizeof own))
       return perror("bind"), 1;

@@ -12,13 +12,15 @@ import tempfile
 import threading
 import time
 import traceback
+import urllib.request
 from functools import partial
 from pathlib import Path
 
 import judge
+import machines
 import world
 from clients import READERS, REQUESTERS, SOURCES, Clients, now
-from faults import Operator
+from faults import LINK_FAULTS, NODE_FAULTS, Operator
 
 HERE, PRODUCT = Path(__file__).resolve().parent, Path("bin/interisland").resolve()
 PLANS = {
@@ -32,6 +34,9 @@ PLANS = {
     "restore": "--faults=restore,restore-earth,kill",
     "switch": "--faults=switch,kill,hide,remove,preload --rest=3,10 --seconds=150",
     "all": "--faults=kill,pause,cut,oneway,pair,killall,empty,old,member,link,relay,subscribe,refill,drop,preload,hide,move,calloff,remove,override,load,backup",
+    "machines": "--faults=power,powerall,slow,slowall,clock,clockall,full,kill --xdp=1 --at-once=1",
+    "size": f"--faults={','.join(NODE_FAULTS + LINK_FAULTS)} --names=2000000 --backlog=30000 --xdp=1 --at-once=1"
+    " --loss=0.05 --delay=1.5 --rest=1,5 --seconds=600 --settle=240",
     "timed": "--faults=kill,pause,cut,oneway --strike=mars --earth=1 --own-cores=1 --workers=1 --rest=6,9",
 }
 
@@ -66,6 +71,12 @@ def arguments():
         default=0.6,
         help="the light time from earth to the relay; luna's is a third of it",
     )
+    parser.add_argument(
+        "--loss",
+        type=float,
+        default=0.01,
+        help="the share of a long link's datagrams that is lost, and as many repeated and reordered",
+    )
     parser.add_argument("--hub", default="earth", help="the party that luna is linked to")
     for option, default, text in (
         ("seconds", 100, "of load"),
@@ -76,6 +87,9 @@ def arguments():
         ("earth", 3, "its gateways"),
         ("mars", 3, "its gateways"),
         ("workers", 2, "UDP threads a gateway"),
+        ("names", 10, "static names in the zone of the drain"),
+        ("xdp", 0, "1 sends the UDP lookups at mars over veth pairs, to AF_XDP"),
+        ("at-once", 0, "1 strikes every island by itself, in place of --strike"),
         ("backlog", 10_000, "transactions of 100 edits for a drain"),
         ("settle", 90, "seconds to wait for the islands to agree"),
         ("confirms", 1, "0 leaves out confirm=true, so that requests can be counted"),
@@ -169,7 +183,9 @@ def read_back(clients, operator, island):
 
 def read_inboxes(clients, operator, island):
     clients.nodes = {node: clients.nodes[node] for node in operator.members[island]}
-    for who in [f"r{n}" for n in range(REQUESTERS)] + SOURCES:
+    for who in (
+        [f"r{n}" for n in range(REQUESTERS)] + SOURCES + machines.HOSTS * operator.options.xdp
+    ):
         after = 0
         for _ in range(1000):
             if (place := clients.read_inbox(island, who, after)) == after:
@@ -183,8 +199,12 @@ def record(folder, options):
     cores = sorted(os.sched_getaffinity(0))
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["cc", "-O2", "-o", folder / "lookups", HERE / "lookups.c"], check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", folder / "slow.so", HERE / "slow.c"], check=True
+    )
+    world.grow(options.names)
     world.write_scenario(folder, options)
-    world.write_questions(out, options.seed)
+    world.write_questions(out, options.seed, "drain" in options.faults)
     # Nine JVMs that keep restarting would spend a few shared cores on compiling.
     os.environ.setdefault(
         "INTERISLAND_JAVA_OPTIONS", "-Xmx1g" + " -XX:TieredStopAtLevel=1" * (not options.own_cores)
@@ -199,7 +219,8 @@ def record(folder, options):
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
-    clients = Clients(out, json.loads((lab / "endpoints.json").read_text()))
+    endpoints = json.loads((lab / "endpoints.json").read_text())
+    clients = Clients(out, endpoints)
     clients.confirms = options.confirms
     operator = Operator(clients, lab, PRODUCT, options)
     for n, node in enumerate(operator.members["mars"] if share else []):
@@ -224,18 +245,24 @@ def record(folder, options):
     def look_up(island, rate, overload=0):
         world.write_rates(folder / f"{island}.rates", options.seed, options.seconds, rate, overload)
         own = ["taskset", "-c", str(cores[share])] if share and island == "mars" else []
+        wiring = operator.wiring if island == "mars" else None
+        addresses = (
+            wiring.addresses if wiring else dict.fromkeys(clients.island(island), "127.0.0.1")
+        )
         subprocess.run(
             [
+                *(wiring.enter if wiring else []),
                 *own,
                 "nice",
                 "-n",
                 "-10",
                 folder / "lookups",
                 out / "questions.bin",
-                out / "mix.bin",
+                out / f"{island}.mix",
                 folder / f"{island}.rates",
                 out / island,
-                *(str(clients.port(node)) for node in clients.island(island)),
+                (machines.HOSTS if wiring else SOURCES)[0],
+                *(f"{address}:{clients.port(node)}" for node, address in addresses.items()),
             ],
             check=True,
         )
@@ -288,7 +315,11 @@ def record(folder, options):
             + [partial(clients.watch, node) for node in clients.nodes]
         ),
     ]
+    # A backlog takes long to read, so its zone has secondaries of its own.
+    drained = {"big.earth.": first.pop("big.earth.")}
     followers = [
+        process([partial(clients.follow_zones, island, drained)]) for island in ("earth", "mars")
+    ] + [
         process(
             [partial(clients.follow_zones, island, dict(first))]
             + [
@@ -301,6 +332,9 @@ def record(folder, options):
     side_by_side(clients, operator.jobs())
     for each in load:
         each.join()
+    if operator.wiring:
+        clients.note("xdp", by_socket=operator.wiring.replies_by_socket())
+        operator.wiring.stand_for_hosts()
     for node in list(operator.processes):
         operator.await_health(node)
     operator.subscribe_again()
@@ -315,6 +349,8 @@ def record(folder, options):
     for each in followers:
         each.join()
     clients.note("over")
+    with urllib.request.urlopen(endpoints["emulator"] + "/v1/links") as links:
+        clients.note("links", reply=json.load(links))
     for each in [
         process([partial(read_inboxes, clients, operator, island)]) for island in world.WHOLE
     ]:
