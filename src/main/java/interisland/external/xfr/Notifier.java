@@ -1,12 +1,13 @@
 package interisland.external.xfr;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
-import interisland.replication.feed.FeedListener;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.model.FeedListener;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -171,7 +172,7 @@ public final class Notifier {
   }
 
   private static boolean isRejection(Throwable failure) {
-    return DnsClient.cause(failure) instanceof Refusal refusal
+    return Failures.cause(failure) instanceof Refusal refusal
         && refusal.reason() == Refusal.Reason.INVALID;
   }
 }

@@ -7,6 +7,12 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.health.Stalls;
 import interisland.dns.Name;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.model.FeedTopology;
+import interisland.replication.feed.move.MoveAlarms;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -235,7 +241,7 @@ final class Inspector {
                 + feed.origin);
       }
       checkStopped(feed, now);
-      feed.ownList.outrunBy().forEach(island -> raiseRolledBack(context, island));
+      feed.ownList.outrunBy().forEach(island -> Serving.raiseRolledBack(context, island));
       if (!feed.own && feed.recovery.isUnderWay() && feed.listed() && holdsNames(feed, measure)) {
         now.put(
             new Key(AlarmKind.WITHHELD, feed.origin),
@@ -282,17 +288,6 @@ final class Inspector {
       }
     }
     return false;
-  }
-
-  /** Raises the alarm that this island has gone back in time. Only a restore clears it. */
-  static void raiseRolledBack(Context context, String island) {
-    context
-        .replica()
-        .alarms()
-        .raise(
-            AlarmKind.ROLLED_BACK,
-            island,
-            "it holds transactions that this island has forgotten, so all our disks went back in time. Back up and restore, for a new epoch");
   }
 
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
