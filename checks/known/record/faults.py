@@ -659,7 +659,9 @@ class Operator:
                 for node in self.c.island(island):
                     config = self.lab / node / "node.toml"
                     kept = json.dumps([zone for zone in zones if zone != "move.earth."])
-                    text = re.sub(r"(?m)^replicate = .*", f"replicate = {kept}", config.read_text())
+                    text = re.sub(
+                        r"(?ms)^replicate = .*?\]", f"replicate = {kept}", config.read_text()
+                    )
                     config.with_suffix(".edit").write_text(text)
                     config.with_suffix(".edit").replace(config)
 
