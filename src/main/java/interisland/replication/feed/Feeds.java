@@ -318,6 +318,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         && feed.catalog.get(apex) == null;
   }
 
+  /** See {@link Remnants#leaveUntilListed}. Call it while a command is applied. */
+  public void keepUntilListed(String origin, Name apex, long time) {
+    new Remnants(context, replicas).leaveUntilListed(registry().follow(origin), apex, time);
+  }
+
   /** Whether the zone is in the list of the island that it belongs to, or has left a remnant. */
   public boolean isListed(Name apex) {
     String origin = registry().topology().owner(apex);

@@ -7,13 +7,19 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.PartialRows;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.file.RecordText;
 import interisland.zone.journal.Draft;
+import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +102,37 @@ class BusyMoveTest {
     sea.run(10_000);
     assertThat(mars.zone(FARM).names()).containsAll(HELD.subList(990, 1000));
     assertThat(mars.zone(FARM).soa()).isEqualTo(earth.zone(FARM).soa());
+  }
+
+  @Test
+  void aZoneThatOnlyRepliesHaveToldOfMissesUntilAListComes() {
+    earth.addPartials();
+    luna.addPartials();
+    mars.replica.entry(() -> partials.want(Name.of("host1.earth"), Type.A, false));
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth.", earth, mars);
+    List<StreamMessage> slow = new ArrayList<>();
+    sea.network.lost =
+        sent ->
+            sent.to().equals("mars") && sent.channel() != Transport.Channel.REPLY && slow.add(sent);
+    earth.add(FARM, 3);
+    mars.replica.entry(() -> partials.want(HELD.get(1), Type.A, false));
+    sea.run(5000);
+    assertThat(statusAtMars()).isEqualTo(Status.OK);
+
+    earth.order(new DirectoryCommand.Replace(sea.giving(FARM, "luna")));
+    sea.run(70_000);
+    mars.restart();
+    assertThat(statusAtMars()).isEqualTo(Status.MISS);
+
+    sea.network.lost = _ -> false;
+    slow.forEach(mars.transport::receive);
+    sea.run(200_000);
+    assertThat(mars.zone(FARM)).isNull();
+  }
+
+  private Status statusAtMars() {
+    return Lookup.answer(mars.zones(), HELD.get(1), Type.A, sea.now()).status();
   }
 
   @Test

@@ -35,6 +35,16 @@ public record Remnants(Context context, Replicas replicas) {
     }
   }
 
+  /**
+   * Makes a remnant of an emptied replica whose zone only replies have told of. The list here is
+   * older than that zone, and would deny its names.
+   *
+   * @param time when the origin still had the zone, by its clock, which may be far ahead
+   */
+  public void leaveUntilListed(Feed feed, Name apex, long time) {
+    feed.remnants.add(apex, Heir.listAfter(Math.min(time, context.replica().time())));
+  }
+
   /** In a new epoch, only a whole zone that is still shown from the old one can be behind. */
   private boolean hasWholeZoneAbove(Feed feed, Name apex) {
     for (Name name = apex; !name.isRoot(); ) {
@@ -79,6 +89,9 @@ public record Remnants(Context context, Replicas replicas) {
    * What must still come, or null. A partial replica asks for the names, and so is never behind.
    */
   static @Nullable Heir awaited(Context context, Feed feed, Name apex, Heir known) {
+    if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)) {
+      return known;
+    }
     Listing above = null;
     for (Name name = apex; above == null && !name.isRoot(); ) {
       name = name.parent();

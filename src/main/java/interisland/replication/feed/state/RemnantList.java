@@ -13,6 +13,18 @@ public final class RemnantList {
   public record Heir(long id, long sequence) {
     /** The heir of a zone that is dropped while a long list is being taken. */
     public static final Heir UNKNOWN = new Heir(0, 0);
+
+    private static final long LIST = -1;
+
+    /** Stands for a zone list that its origin made after this time. */
+    public static Heir listAfter(long time) {
+      return new Heir(LIST, time);
+    }
+
+    /** Whether it stands for a later list than one that was made at this time. */
+    public boolean isListAfter(long time) {
+      return id == LIST && sequence >= time;
+    }
   }
 
   private final FeedRow row;

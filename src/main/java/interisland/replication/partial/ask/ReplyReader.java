@@ -233,7 +233,8 @@ final class ReplyReader {
             section,
             checked,
             reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt,
-            aheadMs);
+            aheadMs,
+            reply.time());
       } else {
         remove(origin, section);
       }
@@ -308,7 +309,8 @@ final class ReplyReader {
   }
 
   /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
-  private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs) {
+  private void seal(
+      Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs, long writtenAt) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
@@ -380,8 +382,10 @@ final class ReplyReader {
     if (zone.info().withheld() && !behind) {
       listener.zoneChanged(apex);
     }
-    if (seal.last()) {
-      recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex)));
+    if (seal.last()
+        && requireNonNull(editor.snapshot().get(apex)).size() == 0
+        && !lists.isListed(apex)) {
+      lists.keepUntilListed(origin.island, apex, writtenAt);
     }
   }
 

@@ -65,6 +65,9 @@ public interface ZoneLists {
     return false;
   }
 
+  /** Has an unlisted zone count as listed, until a list comes that was made after this time. */
+  default void keepUntilListed(String origin, Name apex, long time) {}
+
   /** The time from which an origin's word ages, if it states this one and arrives now. */
   default long believed(String origin, long stated, long now) {
     return Math.min(stated, now);
@@ -234,6 +237,11 @@ public interface ZoneLists {
       @Override
       public boolean isUnlistedAfter(String origin, Name apex, long time) {
         return feeds.isUnlistedAfter(origin, apex, time);
+      }
+
+      @Override
+      public void keepUntilListed(String origin, Name apex, long time) {
+        feeds.keepUntilListed(origin, apex, time);
       }
 
       @Override
