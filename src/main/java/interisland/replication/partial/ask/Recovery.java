@@ -233,7 +233,7 @@ final class Recovery {
    * Drops an empty replica that the origin's list lacks, once the origin has stopped telling of it.
    * Nothing else would remove it if its zone were gone, and the names below it would miss for ever.
    */
-  private void dropIfUnknown(Zone zone) {
+  void dropIfUnknown(Zone zone) {
     if (zone.size() == 0 && !lists.isListed(zone.apex())) {
       drop(zone);
     }

@@ -386,6 +386,7 @@ final class ReplyReader {
         && requireNonNull(editor.snapshot().get(apex)).size() == 0
         && !lists.isListed(apex)) {
       lists.keepUntilListed(origin.island, apex, writtenAt);
+      recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex))); // if no list will come
     }
   }
 
