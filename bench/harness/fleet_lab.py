@@ -7,6 +7,7 @@ import re
 import socket
 import subprocess
 from argparse import Namespace
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -153,7 +154,7 @@ class FleetLab:
     def _place_for_novice(self) -> tuple[str, dict[str, int]]:
         return "127.0.0.1", {kind: free_port() for kind in ("dns", "http", "peer", "link")}
 
-    def join(self) -> Host:
+    def join(self, prepare_data: Callable[[Path], object] = lambda _: None) -> Host:
         """Adds a site as an operator would. Its link does not pass the emulator."""
         name = f"novice{len(self.joined)}"
         links, (host, ports) = self._link_addresses(), self._place_for_novice()
@@ -163,6 +164,7 @@ class FleetLab:
             *("--suffix", f"{name}.fleet.", "--replicate", "hq."),
             *(f"--{kind}-port={port}" for kind, port in ports.items()),
         )
+        prepare_data(self.home / name / "data" / f"{name}-1")
         with (self.home / name / "node.log").open("w") as log:
             words = [self.program, "node", self.home / name / f"{name}-1.toml", "--form"]
             self.joined.append(subprocess.Popen(words, stdout=log, stderr=log))
