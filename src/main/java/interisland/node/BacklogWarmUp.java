@@ -4,7 +4,9 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
 import interisland.zone.Zone;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,24 +37,35 @@ final class BacklogWarmUp {
     while (true) {
       LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
       try {
-        watch
-            .due(
-                gateway.fence().latest().zones(),
-                island.directory().routes(),
-                island.state().clock().now())
-            .ifPresent(BacklogWarmUp::warmUp);
+        warmUp(
+            () ->
+                watch.due(
+                    gateway.fence().latest().zones(),
+                    island.directory().routes(),
+                    island.state().clock().now()),
+            () -> LockSupport.parkNanos(BETWEEN_DRAINS.toNanos()));
       } catch (RuntimeException e) {
         LOG.warn("could not warm up for a backlog, which costs only speed", e);
       }
     }
   }
 
-  private static void warmUp(Zone zone) {
-    MockBacklog backlog = new MockBacklog(zone);
+  /**
+   * Warms up for the zone that is due, if one is. No variable may hold that zone: the real backlog
+   * may begin meanwhile, and an old version keeps every shard that is replaced.
+   */
+  static void warmUp(Supplier<Optional<Zone>> due, Runnable pause) {
+    due.get()
+        .map(MockBacklog.Drawn::from)
+        .map(MockBacklog::new)
+        .ifPresent(backlog -> drain(backlog, pause));
+  }
+
+  private static void drain(MockBacklog backlog, Runnable pause) {
     for (int i = 0; i < DRAINS; i++) {
       var _ = backlog.drain();
-      LockSupport.parkNanos(BETWEEN_DRAINS.toNanos());
+      pause.run();
     }
-    LOG.info("warmed up for the backlog of {}", zone.apex());
+    LOG.info("warmed up for the backlog of {}", backlog.apex);
   }
 }

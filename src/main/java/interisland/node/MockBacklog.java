@@ -57,20 +57,31 @@ final class MockBacklog {
   private final Map<Integer, List<Rr>> byType = new HashMap<>();
   private final List<byte[]> segments = new ArrayList<>();
   private final List<Name> names;
-  private final Name apex;
+  final Name apex;
   private final String origin;
   private final Zone sample;
 
-  /** The zone must be whole. */
-  MockBacklog(Zone zone) {
-    apex = zone.apex();
-    origin = zone.info().origin();
-    Map<Name, List<Rr>> drawn = draw(zone);
-    names = List.copyOf(drawn.keySet());
+  /** What is copied from the real zone, so that all slower work can do without that version. */
+  record Drawn(Name apex, String origin, Rr soa, List<Rr> atApex, Map<Name, List<Rr>> below) {
+    /** The zone must be whole. */
+    static Drawn from(Zone zone) {
+      return new Drawn(
+          zone.apex(),
+          zone.info().origin(),
+          requireNonNull(zone.soa()),
+          zone.at(zone.apex()),
+          draw(zone));
+    }
+  }
+
+  MockBacklog(Drawn drawn) {
+    apex = drawn.apex();
+    origin = drawn.origin();
+    names = List.copyOf(drawn.below().keySet());
     ZoneBuilder builder = new ZoneBuilder(apex);
-    builder.add(requireNonNull(zone.soa()));
-    zone.at(apex).forEach(builder::add);
-    for (List<Rr> records : drawn.values()) {
+    builder.add(drawn.soa());
+    drawn.atApex().forEach(builder::add);
+    for (List<Rr> records : drawn.below().values()) {
       for (Rr record : records) {
         builder.add(record);
         byType.computeIfAbsent(record.type(), _ -> new ArrayList<>()).add(record);

@@ -11,8 +11,12 @@ import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Responder.Outcome;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +58,7 @@ class BacklogWarmUpTest {
   @Test
   void theMockChangesKeepTheRulesOfAVariedZoneAndCanBeDrainedAgain() {
     MockBacklog backlog =
-        new MockBacklog(
+        backlogOf(
             zone(
                 """
                 @ RRSIG SOA 13 1 60 20300101000000 20260101000000 1 earth. AAAA
@@ -77,7 +81,7 @@ class BacklogWarmUpTest {
 
   @Test
   void theMockLookupsEndInEveryUsualWay() {
-    MockBacklog backlog = new MockBacklog(zone("$GENERATE 1-200 h$ A 10.0.0.$"));
+    MockBacklog backlog = backlogOf(zone("$GENERATE 1-200 h$ A 10.0.0.$"));
     var _ = backlog.drain();
     assertThat(backlog.lookups.outcomes)
         .contains(Outcome.ANSWERED, Outcome.STALE, Outcome.MISS, Outcome.REFUSED);
@@ -85,7 +89,27 @@ class BacklogWarmUpTest {
 
   @Test
   void aZoneWithNothingToSampleGivesNoChanges() {
-    assertThat(new MockBacklog(zone("")).drain().sequence()).isLessThanOrEqualTo(1);
+    assertThat(backlogOf(zone("")).drain().sequence()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void theRealZoneCanBeFreedWhileItsSampleIsDrained() {
+    AtomicReference<Zone> real = new AtomicReference<>(zone("a A 10.0.0.1"));
+    WeakReference<Zone> sampled = new WeakReference<>(real.get());
+    List<Boolean> freed = new ArrayList<>();
+    BacklogWarmUp.warmUp(
+        () -> Optional.of(real.getAndSet(LARGE)),
+        () -> {
+          if (!sampled.refersTo(null)) {
+            System.gc();
+          }
+          freed.add(sampled.refersTo(null));
+        });
+    assertThat(freed).contains(true);
+  }
+
+  private static MockBacklog backlogOf(Zone zone) {
+    return new MockBacklog(MockBacklog.Drawn.from(zone));
   }
 
   private static List<Long> due(Zones zones, long from) {
