@@ -18,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -116,13 +117,21 @@ public final class EffectLog {
   /** Some whole frames with their values, from the first that starts at or after a position. */
   public byte[] read(long position) {
     ByteWriter frames = new ByteWriter(0);
+    read(position, frames);
+    return frames.finish();
+  }
+
+  /** As {@link #read(long)}, but in place of what a writer holds. */
+  public void read(long position, ByteWriter frames) {
+    // A read that fails part-way must leave no earlier frame to be seen.
+    Arrays.fill(frames.array(), 0, frames.size(), (byte) 0);
+    frames.clear();
     Long first = weights.floorKey(position);
     for (long name : weights.tailMap(first == null ? 0 : first).keySet()) {
       if (frames.size() < READ_BYTES) {
         var _ = quietly(() -> read(name, position, frames));
       }
     }
-    return frames.finish();
   }
 
   private void read(long name, long position, ByteWriter frames) throws IOException {

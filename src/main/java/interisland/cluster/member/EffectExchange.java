@@ -1,5 +1,6 @@
 package interisland.cluster.member;
 
+import interisland.base.codec.ByteWriter;
 import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.Provenance;
 import interisland.cluster.apply.Return;
@@ -9,6 +10,7 @@ import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
+import java.nio.ByteBuffer;
 
 /**
  * Both ends of a {@link Return}: a node that has started asks for the effects that it lacks, and
@@ -21,6 +23,12 @@ final class EffectExchange {
   private final CheckpointStore checkpoints;
   private final CatchUp catchUp;
   private final Provenance provenance;
+
+  /**
+   * Reused while a peer asks for more. G1 puts arrays this large outside the young generation, so
+   * the heap grows by all that are made between two collections.
+   */
+  private ByteWriter buffer = new ByteWriter();
 
   EffectExchange(
       Member self,
@@ -67,21 +75,30 @@ final class EffectExchange {
                 && want.after() < checkpoints.position()
                 && effects.isTooFarBack(want.after())
             ? new PeerMessage.Shortcut(checkpoints.position())
-            : new PeerMessage.EffectFrames(want.after(), effects.read(want.after())));
+            : new PeerMessage.EffectFrames(want.after(), read(want.after())));
+  }
+
+  private ByteBuffer read(long after) {
+    applier.effects().read(after, buffer);
+    ByteBuffer frames = ByteBuffer.wrap(buffer.array(), 0, buffer.size());
+    if (buffer.size() < EffectLog.READ_BYTES) {
+      buffer = new ByteWriter();
+    }
+    return frames;
   }
 
   /**
    * For a node whose state is in doubt. One that applies the log itself can settle who is right.
    */
   void giveNone(Member asker, PeerMessage.WantEffects want) {
-    peers.send(asker, new PeerMessage.EffectFrames(want.after(), new byte[0]));
+    peers.send(asker, new PeerMessage.EffectFrames(want.after(), ByteBuffer.allocate(0)));
   }
 
   void received(PeerMessage.EffectFrames some) {
-    if (some.frames().length > 0 && applier.isReturning()) {
+    if (some.frames().hasRemaining() && applier.isReturning()) {
       provenance.copying();
     }
-    applier.onReturn(way -> way.received(some.after(), some.frames()));
+    applier.onReturn(way -> way.received(some.after(), some.frames().array()));
   }
 
   boolean wants(PeerMessage.Shortcut shortcut) {

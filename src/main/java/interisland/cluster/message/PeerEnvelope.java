@@ -11,6 +11,7 @@ import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Members;
 import interisland.cluster.log.Operation;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +53,9 @@ public record PeerEnvelope(
           case PeerMessage.WantEffects want ->
               out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
           case PeerMessage.EffectFrames some ->
-              out.u8('f').varint(some.after()).sized(some.frames());
+              out.u8('f')
+                  .varint(some.after())
+                  .sized(some.frames().array(), 0, some.frames().limit());
           case PeerMessage.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
           case PeerMessage.WantFloor want -> out.u8('w').u64(want.nonce());
           case PeerMessage.GivenFloor(long nonce, long read, Floor floor) ->
@@ -116,7 +119,7 @@ public record PeerEnvelope(
       case 'u' -> new PeerMessage.Unheard();
       case 'y' -> new PeerMessage.MayRefill();
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
-      case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sized());
+      case 'f' -> new PeerMessage.EffectFrames(in.varint(), ByteBuffer.wrap(in.sized()));
       case 'S' -> new PeerMessage.Shortcut(in.varint());
       case 'w' -> new PeerMessage.WantFloor(in.u64());
       case 'v' -> new PeerMessage.GivenFloor(in.u64(), in.varint(), Floor.read(in));

@@ -7,6 +7,7 @@ import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +60,8 @@ public sealed interface PeerMessage {
    */
   record WantEffects(long after, boolean mayFetch) implements PeerMessage {}
 
-  record EffectFrames(long after, byte[] frames) implements PeerMessage {}
+  /** The frames lie at the start of their array, which the sender may reuse once they are sent. */
+  record EffectFrames(long after, ByteBuffer frames) implements PeerMessage {}
 
   /** Fetching the leader's checkpoint would be quicker than redoing the effects up to it. */
   record Shortcut(long checkpoint) implements PeerMessage {}

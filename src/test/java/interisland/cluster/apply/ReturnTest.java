@@ -36,6 +36,20 @@ class ReturnTest {
     assertThat(follower.machine.work).isLessThan(FEW);
   }
 
+  @Test
+  void effectsComeWholeInManyAnswersOfFallingSize() {
+    Node follower = miss();
+    for (int kib = 700; kib >= 300; kib -= 50) {
+      island.await(island.leader().propose(kib << 10));
+    }
+    follower.start();
+    island.run(3000);
+    assertThat(follower.log.joined()).isDone();
+    assertThat(follower.machine.restores).isEqualTo(1);
+    assertThat(follower.machine.work).isZero();
+    island.assertConverges();
+  }
+
   /** Each slow command ends a stretch where the leader's goes on. */
   @Test
   void aNodeWhoseLastStretchEndedEarlyJoinsAgainAndAgainWithoutApplyingACommand() {

@@ -16,6 +16,7 @@ import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
 import interisland.cluster.raft.RaftCodec;
 import interisland.cluster.raft.RaftModels;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ class PeerEnvelopeTest {
               4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6)))),
           new PeerMessage.Chunk(new PeerMessage.Read(1, 2, 3), new byte[] {4}),
           new PeerMessage.WantEffects(5, true),
-          new PeerMessage.EffectFrames(5, new byte[] {1, 2}),
+          new PeerMessage.EffectFrames(5, ByteBuffer.wrap(new byte[] {1, 2})),
           new PeerMessage.Shortcut(6),
           new PeerMessage.Unsound(1),
           new PeerMessage.Unheard(),
@@ -104,6 +105,18 @@ class PeerEnvelopeTest {
           .usingRecursiveComparison()
           .isEqualTo(envelope);
     }
+  }
+
+  @Test
+  void effectsAreSentWithoutTheRestOfTheirBufferWhichMayThenBeReused() {
+    byte[] buffer = {1, 2, 3};
+    PeerMessage some = new PeerMessage.EffectFrames(5, ByteBuffer.wrap(buffer, 0, 2));
+    byte[] sent = new PeerEnvelope(1, MEMBER, "a:1", MEMBER, INCARNATION, some).encode();
+    Arrays.fill(buffer, (byte) 9);
+    assertThat(PeerEnvelope.decode(sent).message())
+        .isInstanceOfSatisfying(
+            PeerMessage.EffectFrames.class,
+            got -> assertThat(got.frames().array()).containsExactly(1, 2));
   }
 
   @Property(seed = "1", tries = 5000)
