@@ -171,9 +171,6 @@ final class UdpWorker {
     } catch (RuntimeException e) {
       LOG.error("cannot answer a batch of queries", e);
     }
-    if (view == null && !behind) {
-      pace.refused();
-    }
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
     shedding.answered(waited);

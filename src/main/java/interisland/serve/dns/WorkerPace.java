@@ -36,11 +36,6 @@ final class WorkerPace {
     return backlog ? 0 : Math.max(takenAt - now + gapNanos, roundNanos);
   }
 
-  /** A batch was refused. Retries come in bursts, which look like clients that wait. */
-  void refused() {
-    gapNanos = MAX_GAP_NANOS;
-  }
-
   /**
    * Hears of each look at the socket.
    *
