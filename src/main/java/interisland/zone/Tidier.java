@@ -21,14 +21,10 @@ final class Tidier {
   /** Little, since each 16 MiB of old blocks may call for a collection, which pauses lookups. */
   private static final long BYTES_A_TURN = 1 << 20;
 
-  /** The copies only add to the memory in use until a collection, so the first comes this early. */
-  private static final int FIRST_COLLECTION_TURNS = 6;
-
   private final TableWriter writer;
   private final Deque<Shard> unmoved = new ArrayDeque<>();
   private long calmFromChurn;
   private int calmTurns;
-  private int tidyingTurns;
 
   Tidier(TableWriter writer) {
     this.writer = writer;
@@ -52,10 +48,9 @@ final class Tidier {
     if (++calmTurns % CALM_TURNS == 0 && unmoved.isEmpty()) {
       var shards = writer.latest().layout().shards();
       if (writer.churn() >= shards.stream().mapToLong(Shard::capacity).sum() / 4) {
-        // The pages that they leave fall empty one after another, and the highest hold least.
-        tidyingTurns = 0;
+        // In address order, the pages that they leave fall empty one after another.
         shards.stream()
-            .sorted(Comparator.comparingLong(shard -> -shard.address))
+            .sorted(Comparator.comparingLong(shard -> shard.address))
             .forEach(unmoved::add);
       }
     }
@@ -69,8 +64,6 @@ final class Tidier {
     if (unmoved.isEmpty()) {
       OffHeap.collectSoon();
       writer.forgetChurn();
-    } else if (++tidyingTurns == FIRST_COLLECTION_TURNS) {
-      OffHeap.collectSoon();
     }
     return true;
   }
