@@ -151,6 +151,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
 | [footprint](footprint.md) | an idle node's memory |
+| [peaks-of-a-drain](peaks-of-a-drain.md) | a drain's memory and writes by kind, and a whole island's restart |
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
 | [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
 | [health](health.md) | one judgement of an island's health |

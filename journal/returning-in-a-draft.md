@@ -59,7 +59,7 @@ The flags are medians of three starts, against 5.6 s of CPU and a view at 3.2 s.
 | of the other two | 450 | 489 to 603 | **644 to 749** |
 
 The peaks were not labelled, so which gateway had which is inferred from their order and size. **The targets for the own table are missed**, and the gain over c1116320 is within the spread.
-That build passed no lookups on, and wrote three times the bytes, so it had fewer effects of its own. Neither of the two rows that got worse was traced.
+That build passed no lookups on, and wrote three times the bytes, so it had fewer effects of its own. The two rows that got worse were [traced later](peaks-of-a-drain.md).
 
 Still to try: passing lookups on in the worker's own thread, and having Jackson look at the stored types while the JVM still starts, which is 0.3 s of the state loop.
 
