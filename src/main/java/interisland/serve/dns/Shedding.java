@@ -6,6 +6,9 @@ import interisland.base.udp.UdpSocket;
  * Keeps the queue in an overloaded socket short. A client asks another node after 20 ms, so a query
  * that waits longer than that, in the socket and then for the fence, is answered twice, which keeps
  * the queue long. Any of the socket's workers may call.
+ *
+ * <p>A long {@link PeerPath} leaves a query only a few ms for the socket, so any hiccup of the
+ * machine starts such a storm. See journal/queues-by-wait.md.
  */
 final class Shedding {
   static final long MAX_AGE_NANOS = 12_000_000;
@@ -19,14 +22,24 @@ final class Shedding {
   /** A socket's worth. So a burst that the socket could hold is answered whole, however slowly. */
   static final int BURST_QUERIES = 8192;
 
+  /** The burst that a long path allows while a storm is recent. */
+  static final int WARY_BURST_QUERIES = 1024;
+
+  static final long WARY_NANOS = 60_000_000_000L;
+
+  private static final long LONG_PATH_GATHERING_NANOS = 2_000_000;
+
   /** More than a short queue holds. */
   private static final int STILL_BEHIND_QUERIES = 2048;
 
   static final long RECOVERY_NANOS = 100_000_000;
 
   private final UdpSocket socket;
+  private final PeerPath path = new PeerPath();
   private long takenSinceEmpty;
   private long behindAt;
+  private long droppedAt;
+  private boolean wary;
   private volatile boolean queueShort;
   private volatile long waitNanos;
 
@@ -34,17 +47,27 @@ final class Shedding {
     this.socket = socket;
   }
 
-  /** Hears how long each batch took from the socket to its replies. */
-  void answered(long nanos) {
-    waitNanos = Math.min(nanos, WHOLE_WAIT_NANOS);
+  /** Hears how long each batch took from the socket until its first and its last reply left. */
+  synchronized void answered(long firstNanos, long lastNanos) {
+    path.add(firstNanos);
+    waitNanos = Math.min(path.isLong() ? lastNanos : firstNanos, WHOLE_WAIT_NANOS);
+  }
+
+  /** How many of a worker's batches may wait for the fence. Fewer would leave it idle. */
+  int mostWaitingBatches() {
+    return Math.max(UdpWorker.MAX_WAITING_BATCHES, path.batches());
   }
 
   /**
-   * How long after one batch a worker is to take its next. Batches that are taken together leave
-   * together, and until then all that arrives grows old in the socket.
+   * Bounds how much longer a worker lets queries gather. An overloaded one spaces its batches
+   * evenly: those that are taken together leave together, and until then all that arrives grows old
+   * in the socket.
    */
-  long spacingNanos() {
-    return queueShort ? waitNanos / UdpWorker.MAX_WAITING_BATCHES : 0;
+  long nanosToGather(long wanted, long sinceLastBatch) {
+    long spacing = queueShort ? waitNanos / mostWaitingBatches() : 0;
+    return Math.max(
+        spacing - sinceLastBatch,
+        path.isLong() ? Math.min(wanted, LONG_PATH_GATHERING_NANOS - sinceLastBatch) : wanted);
   }
 
   /**
@@ -56,10 +79,16 @@ final class Shedding {
    */
   synchronized boolean drops(int taken, boolean full, long ageNanos, long now) {
     takenSinceEmpty = full ? takenSinceEmpty + taken : 0;
+    wary &= now - droppedAt < WARY_NANOS;
+    int burst = wary && path.isLong() ? WARY_BURST_QUERIES : BURST_QUERIES;
     // Dropping empties the socket, so what follows soon is no new burst.
-    boolean standing = takenSinceEmpty > (queueShort ? 0 : BURST_QUERIES);
+    boolean standing = takenSinceEmpty > (queueShort ? 0 : burst);
     long allowed = Math.clamp(WHOLE_WAIT_NANOS - waitNanos, LEAST_AGE_NANOS, MAX_AGE_NANOS);
     boolean old = standing && ageNanos > allowed;
+    if (old) {
+      wary = true;
+      droppedAt = now;
+    }
     if (old || takenSinceEmpty > STILL_BEHIND_QUERIES) {
       behindAt = now;
     }

@@ -38,7 +38,7 @@ final class UdpWorker {
 
   static final int BATCH_SLOTS = 256;
 
-  /** While this many wait for the fence, queries stay in the socket, which drops the excess. */
+  /** While this many wait for a nearby peer, queries stay in the socket, which drops the excess. */
   static final int MAX_WAITING_BATCHES = 6;
 
   /** Lookups with the answerer while the node is behind. More are refused. */
@@ -139,12 +139,12 @@ final class UdpWorker {
   }
 
   private boolean hasRoom() {
-    return lobby.size() < MAX_WAITING_BATCHES;
+    return lobby.size() < shedding.mostWaitingBatches();
   }
 
   private long nanosToGather(long now) {
-    long spacing = admittedAt + shedding.spacingNanos() - now;
-    return Math.max(spacing, pace.nanosToGather(now, rounds.nanosToGather(now)));
+    return shedding.nanosToGather(
+        pace.nanosToGather(now, rounds.nanosToGather(now)), now - admittedAt);
   }
 
   private void receive(long now) {
@@ -173,8 +173,8 @@ final class UdpWorker {
     }
     long waited = System.nanoTime() - taken.nanos();
     answerer.counters().lookups.add(waited, batch.size());
-    shedding.answered(waited);
     intake.sendReplies(batch);
+    shedding.answered(waited, System.nanoTime() - taken.nanos());
     spare.push(batch);
     respondent.flushCounts();
     answerer.counters().add(Counters.Event.BATCH, 1);

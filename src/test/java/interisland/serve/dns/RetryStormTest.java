@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A model of one {@link UdpWorker}, its socket and its retrying clients, in which work takes time.
@@ -23,7 +24,6 @@ class RetryStormTest {
   private static final long MS = 1_000_000;
   private static final long SECOND = 1000 * MS;
   private static final long PATIENCE = 20 * MS;
-  private static final int ATTEMPTS = 6;
   private static final long READING = 700;
   private static final long STALL_AT = SECOND;
   private static final long JUDGED_FROM = 4 * SECOND;
@@ -47,6 +47,7 @@ class RetryStormTest {
   private final Deque<Query> socket = new ArrayDeque<>();
   private final Deque<Query> timers = new ArrayDeque<>();
   private final Deque<Batch> lobby = new ArrayDeque<>();
+  private int attempts = 6;
   private long now;
   private long nextLookup;
   private long admittedAt;
@@ -88,6 +89,21 @@ class RetryStormTest {
     assertThat((double) onTime / judged).isGreaterThanOrEqualTo(0.99);
   }
 
+  /** Without the hiccups it has twice the capacity that it needs. Its clients ask only twice. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void hiccupsDoNotKeepAWorkerWithSlowRoundsDropping(int hiccupMs) {
+    attempts = 2;
+    while (now < JUDGED_UNTIL + SECOND / 10) {
+      ask(SECOND / 70_000.0);
+      boolean stalled =
+          (now >= STALL_AT && now < STALL_AT + SECOND)
+              || now % (10 * hiccupMs * MS) < hiccupMs * MS;
+      now += 10_000 + (stalled ? 0 : take(13 * MS) + answer(13 * MS, 6000));
+    }
+    assertThat((double) onTime / judged).isGreaterThanOrEqualTo(0.99);
+  }
+
   private void ask(double meanGap) {
     while (true) {
       long retryAt = timers.isEmpty() ? Long.MAX_VALUE : timers.element().sent() + PATIENCE;
@@ -106,7 +122,7 @@ class RetryStormTest {
   }
 
   private void send(Lookup lookup, long at) {
-    if (!lookup.answered && lookup.attempts++ < ATTEMPTS) {
+    if (!lookup.answered && lookup.attempts++ < attempts) {
       Query query = new Query(lookup, at);
       timers.add(query);
       if (socket.size() < (shedding.isQueueShort() ? 1400 : Shedding.BURST_QUERIES)) {
@@ -119,9 +135,8 @@ class RetryStormTest {
   private long take(long round) {
     long gather = lobby.isEmpty() ? 0 : lobby.getLast().taken() + Math.min(round, 5 * MS) - now;
     if (socket.isEmpty()
-        || lobby.size() == UdpWorker.MAX_WAITING_BATCHES
-        || now < admittedAt + shedding.spacingNanos()
-        || pace.nanosToGather(now, gather) > 0) {
+        || lobby.size() >= shedding.mostWaitingBatches()
+        || shedding.nanosToGather(pace.nanosToGather(now, gather), now - admittedAt) > 0) {
       return 0;
     }
     List<Query> queries = new ArrayList<>();
@@ -144,7 +159,7 @@ class RetryStormTest {
     }
     Batch batch = lobby.remove();
     long end = now + answering * batch.queries().size();
-    shedding.answered(end - batch.taken());
+    shedding.answered(end - batch.taken(), end - batch.taken());
     for (Query query : batch.queries()) {
       Lookup lookup = query.lookup();
       onTime += !lookup.answered && isJudged(lookup) && end - lookup.began <= 50 * MS ? 1 : 0;

@@ -61,4 +61,32 @@ class SheddingTest {
     assertThat(drops(1, false, Shedding.RECOVERY_NANOS + 1)).isFalse();
     assertThat(shedding.isQueueShort()).isFalse();
   }
+
+  @Test
+  void onlyALongPathAllowsASmallerBurstAfterAStormAndOnlyForAWhile() {
+    long second = 1_000_000_000;
+    assertThat(burstAnsweredAt(second)).isEqualTo(Shedding.BURST_QUERIES);
+    assertThat(burstAnsweredAt(2 * second)).isEqualTo(Shedding.BURST_QUERIES);
+
+    for (int i = 0; i < PeerPath.WAITS_A_SAMPLE; i++) {
+      shedding.answered(Shedding.MAX_AGE_NANOS, Shedding.MAX_AGE_NANOS);
+    }
+    assertThat(burstAnsweredAt(3 * second)).isEqualTo(Shedding.WARY_BURST_QUERIES);
+    assertThat(burstAnsweredAt(3 * second + Shedding.WARY_NANOS)).isEqualTo(Shedding.BURST_QUERIES);
+    assertThat(shedding.mostWaitingBatches()).isGreaterThan(UdpWorker.MAX_WAITING_BATCHES);
+
+    shedding.answered(0, 0);
+    assertThat(burstAnsweredAt(4 * second + Shedding.WARY_NANOS)).isEqualTo(Shedding.BURST_QUERIES);
+    assertThat(shedding.mostWaitingBatches()).isEqualTo(UdpWorker.MAX_WAITING_BATCHES);
+  }
+
+  /** How many old queries a worker that had caught up takes before it drops any. */
+  private int burstAnsweredAt(long now) {
+    shedding.drops(0, false, 0, now);
+    int taken = 0;
+    while (!shedding.drops(SLOTS, true, Shedding.MAX_AGE_NANOS + 1, now)) {
+      taken += SLOTS;
+    }
+    return taken;
+  }
 }
