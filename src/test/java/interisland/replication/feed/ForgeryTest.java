@@ -12,6 +12,7 @@ import interisland.dtn.stream.Transport;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
@@ -280,6 +281,11 @@ class ForgeryTest {
     assertThat(ceres.zone("bank.earth").info().origin()).isEqualTo("hub");
     assertThat(ceres.zone("bank.earth").size()).isZero();
     hub.add("bank.earth", 9);
+    sea.run(5000);
+    // Both origins gave serial 1 to different records.
+    assertThat(ceres.zone("bank.earth").head()).isEqualTo(hub.zone("bank.earth").head());
+    assertThat(ceres.zone("bank.earth").info().barred()).isTrue();
+    hub.edit("bank.earth");
     sea.awaitEqual("bank.earth", hub, ceres);
   }
 
