@@ -98,7 +98,7 @@ class RetryStormTest {
       ask(SECOND / 70_000.0);
       boolean stalled =
           (now >= STALL_AT && now < STALL_AT + SECOND)
-              || now % (10 * hiccupMs * MS) < hiccupMs * MS;
+              || now % (10L * hiccupMs * MS) < hiccupMs * MS;
       now += 10_000 + (stalled ? 0 : take(13 * MS) + answer(13 * MS, 6000));
     }
     assertThat((double) onTime / judged).isGreaterThanOrEqualTo(0.99);
