@@ -73,3 +73,32 @@ On real processes the median fell from 17.4 ms to 15.1 in calm seconds, but **4.
 
 The model is too kind. It charges 3.7 or 6.7 µs for a query, and the script's worker took 9 µs on a busy machine. At that cost it cannot answer 70,000 lookups and their retries, however many batches it has.
 With 8.7 µs and random hiccups, every rule that we tried left 3% or more late in the model too. So the next try needs a cheaper way to deal with a repeated query, and not another pace.
+
+## The third try: the allowance for a burst (c94c1d00)
+
+That conclusion was wrong. Both tries had looked at a worker that is already dropping, and much of the harm is done before it starts to.
+After 100 calm ms, a worker again takes 8,192 queries before it drops any, so that a stock resolver's burst is answered whole. On a long path any hiccup starts a storm, and the queue grows all through that allowance.
+When the dropping starts, it takes over 20 ms of queries at once, and so both tries of many lookups.
+
+These percentages were late in a model like `RetryStormTest`'s, with rounds of 13.3 ms and ten random hiccups a second, of 4 ms on average. Each is 17 simulated seconds.
+
+| µs for a query | 5.8 | 7.3 | 8.8 |
+|---|---|---|---|
+| before | 2.9 | 4.1 | 6.5 |
+| only an allowance of 1,024 | 1.0 | 1.4 | 2.4 |
+| only eight batches at the fence | 0.6 | 1.2 | 4.5 |
+| only gathering for at most 2 ms | 2.4 | 3.9 | 5.6 |
+| all three, with a batch for each 1.4 ms of the path (chosen) | 0.2 | 0.3 | 0.8 |
+| all three, and emptying the socket and then dropping nothing for 30 ms | 0.2 | 0.2 | 0.6 |
+
+The last lost, as it left 6 and 8% late in two cases with six tries that had passed.
+The model also showed that the worker left the sending of replies out of a batch's wait, which the test had always counted. Without it the chosen rules left 68% late with rounds of 10 ms and six tries, so on a long path it now counts.
+
+All of this applies only while the shortest of 256 waits is over 8 ms, so a LAN is as before. The smaller allowance also needs a drop in the last minute. That is the cost: in that minute, part of a burst of over 1,024 may be dropped.
+
+On a machine with one to four times as much work as cores, the script gave these in turn. The generator fell behind in all, and in the last it sent half of its lookups late.
+
+| late, % | | | | | |
+|---|---|---|---|---|---|
+| without the change | 11.4 | 9.0 | 17.0 | 16.0 | 15.8 |
+| with it | 1.3 | 4.0 | 3.3 | 2.3 | 38.4 |
