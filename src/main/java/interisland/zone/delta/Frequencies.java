@@ -1,6 +1,7 @@
 package interisland.zone.delta;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes a symbol by how often it has come in the same context. A symbol that is new there escapes
@@ -45,6 +46,11 @@ final class Frequencies {
   private int[] pool = new int[32];
   private int used = ENTRIES;
   private int given;
+  private @Nullable RangeCoder lastCoder;
+
+  /** Keeps the compiler from dropping the reads that fetch memory. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
 
   /** The symbols are below this, which is at most 512. */
   Frequencies(int alphabet) {
@@ -65,13 +71,21 @@ final class Frequencies {
   }
 
   /** As the methods of {@link RangeCoder}. */
+  @SuppressWarnings("ReferenceEquality") // each segment has a coder of its own
   int code(RangeCoder coder, int value) {
+    if (coder != lastCoder) {
+      lastCoder = coder;
+      fetch();
+    }
     int levels = given;
     given = 0;
     int list = lists.get(contexts[0]);
     int total = pool[list + TOTAL];
-    if (total <= FAMILIAR * pool[list + SIZE]) {
-      return search(coder, value, 0, 0, levels);
+    int size = pool[list + SIZE];
+    if (total <= FAMILIAR * size) {
+      return size > 0 && !escapes(coder, value, list, 0, size, total)
+          ? choose(coder, value, list, total)
+          : search(coder, value, list, levels);
     }
     // Nearly all symbols go this way, on which an escape counts as having come once.
     coder.divide(total + 1);
@@ -84,13 +98,25 @@ final class Frequencies {
       below += count;
     }
     coder.take(total, 1);
-    return search(coder, value, list, 1, levels);
+    return search(coder, value, list, levels);
   }
 
-  /** Tries the contexts from the first on, after an escape from the given list. */
-  private int search(RangeCoder coder, int value, int escaped, int first, int levels) {
+  /**
+   * Applying a segment pushes the lists out of the processor's cache. Reading them all in order
+   * costs less than missing them one at a time.
+   */
+  private void fetch() {
+    int sum = lists.fetch();
+    for (int at = 0; at < used; at += IntMap.CACHE_LINE_BYTES / Integer.BYTES) {
+      sum += pool[at];
+    }
+    fetched = sum;
+  }
+
+  /** Tries the wider contexts, after an escape from the list of the narrowest. */
+  private int search(RangeCoder coder, int value, int escaped, int levels) {
     int symbol = -1;
-    int level = first;
+    int level = 1;
     exclude(escaped);
     for (; level < levels; level++) {
       int list = lists.get(contexts[level]);

@@ -2,6 +2,8 @@ package interisland.zone.delta;
 
 /** A map from integers to positive integers, with no object for an entry. */
 final class IntMap {
+  static final int CACHE_LINE_BYTES = 64;
+
   private static final int SPREAD = 0x9e3779b1;
 
   /** Up to so many slots are kept nearly empty, so that a search seldom takes a second look. */
@@ -24,6 +26,15 @@ final class IntMap {
     if (size > (slots.length < SMALL ? slots.length / 8 : slots.length / 2)) {
       grow();
     }
+  }
+
+  /** Reads the whole map into the processor's cache. The result means nothing. */
+  int fetch() {
+    int sum = 0;
+    for (int at = 0; at < slots.length; at += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += (int) slots[at];
+    }
+    return sum;
   }
 
   private int find(int key) {
