@@ -8,7 +8,10 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -56,6 +59,11 @@ final class OffHeap {
   private static final TreeMap<Long, Hole> BY_ADDRESS = new TreeMap<>();
   private static final TreeSet<Hole> BY_SIZE =
       new TreeSet<>(Comparator.comparingLong(Hole::bytes).thenComparingLong(Hole::address));
+  private static final Comparator<Hole> LOWEST_FIRST = Comparator.comparingLong(Hole::address);
+
+  /** The holes that a large block may fit, lowest first. */
+  private static final List<Hole> LARGE = new ArrayList<>();
+
   private static long packedEnd;
   private static long allocatedBytes;
   private static long retiredBytes;
@@ -78,6 +86,7 @@ final class OffHeap {
         };
     if (hole == null) {
       hole = newRegion(roundUp(bytes, REGION_BYTES));
+      add(hole);
     }
     remove(hole);
     if (hole.bytes() > bytes) {
@@ -154,19 +163,28 @@ final class OffHeap {
 
   /** Large blocks gather at low addresses, so that whole pages above them fall empty. */
   private static @Nullable Hole lowestHole(long bytes) {
-    return BY_SIZE.tailSet(new Hole(0, bytes)).stream()
-        .min(Comparator.comparingLong(Hole::address))
-        .orElse(null);
+    for (Hole hole : LARGE) {
+      if (hole.bytes() >= bytes) {
+        return hole;
+      }
+    }
+    return null;
   }
 
   private static void add(Hole hole) {
     BY_ADDRESS.put(hole.address(), hole);
     BY_SIZE.add(hole);
+    if (hole.bytes() >= LARGE_BYTES) {
+      LARGE.add(~Collections.binarySearch(LARGE, hole, LOWEST_FIRST), hole);
+    }
   }
 
   private static void remove(Hole hole) {
     BY_ADDRESS.remove(hole.address());
     BY_SIZE.remove(hole);
+    if (hole.bytes() >= LARGE_BYTES) {
+      LARGE.remove(Collections.binarySearch(LARGE, hole, LOWEST_FIRST));
+    }
   }
 
   private static Hole newRegion(long bytes) {

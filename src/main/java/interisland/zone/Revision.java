@@ -61,6 +61,11 @@ public final class Revision {
     prefetcher.fetchTags(latest(), tags, count);
   }
 
+  /** As {@link #expect}, for the names with the first of these hashes. */
+  public void expectNames(long[] hashes, int count, Prefetcher prefetcher) {
+    prefetcher.fetchNames(latest(), hashes, count);
+  }
+
   /** The entry of a name within the zone, or an empty one. It lasts until the next call. */
   public Node seek(byte[] name, int from, int to, long hash) {
     latest().seek(name, from, to, hash, scratch);

@@ -129,7 +129,7 @@ final class Shard {
   private int copyTo(long block, int blockMask, long version) {
     // The appended entries are met in no order, so fetch them first in one sweep.
     int sum = 0;
-    for (int offset = packedEnd, last = end; offset < last; offset += CACHE_LINE_BYTES) {
+    for (int offset = 0, last = end; offset < last; offset += CACHE_LINE_BYTES) {
       sum += ALL.get(JAVA_BYTE, address + offset);
     }
     fetched = sum;
@@ -137,7 +137,15 @@ final class Shard {
     // Entries lie in the order of their slots after one compaction, so most move in long runs.
     int runEnd = 0;
     int runBytes = 0;
+    int[] used = new int[slots + 1];
+    int count = 0;
     for (int slot = 0; slot < slots; slot++) {
+      used[count] = slot;
+      count += Integer.signum(word(slot)) & 1;
+    }
+    ALL.asSlice(block + HEADER_BYTES, (long) slots * Integer.BYTES).fill((byte) 0);
+    for (int i = 0; i < count; i++) {
+      int slot = used[i];
       int word = word(slot);
       int offset = visible(word & offsetMask, version);
       ALL.set(INT, slotAddress(slot) - address + block, offset == 0 ? 0 : (word & ~blockMask) | at);
@@ -517,7 +525,7 @@ final class Shard {
   /** The offset of the entry that a version sees in place of this one, or 0. */
   private int visible(int newest, long version) {
     int offset = newest;
-    while (offset >= packedEnd
+    while (version != Long.MAX_VALUE && offset >= packedEnd
         && ALL.get(JAVA_LONG_UNALIGNED, address + offset - VERSION_BACK) > version) {
       offset = ALL.get(INT, address + offset - REPLACED_BACK);
     }

@@ -2,10 +2,16 @@ package interisland.zone.delta;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A script's fields as they are written, one stream for each {@link Column}. */
 final class Columns {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   private final ByteWriter[] streams = new ByteWriter[Column.COUNT];
 
   Columns() {
@@ -20,15 +26,23 @@ final class Columns {
   /** Moves the fields out in the plain form that history keeps, and {@link #append} reads. */
   void drain(ByteWriter out) {
     for (int column = 0; column < streams.length; column++) {
-      if (streams[column].size() > 0) {
-        writePlain(out, column, streams[column].array(), 0, streams[column].size());
-        streams[column].clear();
-      }
+      writePlain(out, column, streams[column].array(), 0, streams[column].size());
+      streams[column].clear();
     }
   }
 
+  /** Writes nothing for a length of 0. */
   static void writePlain(ByteWriter out, int column, byte[] fields, int from, int length) {
-    out.u8(column).varint(length).raw(fields, from, length);
+    if (length <= Long.BYTES && from + Long.BYTES <= fields.length) {
+      // Most columns of a transaction are this short, and no processor can guess which are empty.
+      int at = out.extend(2 + Long.BYTES);
+      out.array()[at] = (byte) column;
+      out.array()[at + 1] = (byte) length;
+      LONGS.set(out.array(), at + 2, (long) LONGS.get(fields, from));
+      out.cut(at + 2 * Integer.signum(length) + length);
+    } else if (length > 0) {
+      out.u8(column).varint(length).raw(fields, from, length);
+    }
   }
 
   void append(byte[] drained) {

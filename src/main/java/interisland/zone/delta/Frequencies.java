@@ -39,12 +39,13 @@ final class Frequencies {
   private final int[] contexts = new int[MAX_CONTEXTS];
   private final int[] escapeOdds = new int[MAX_CONTEXTS * STEPS * STEPS];
 
-  /** The symbols that an escape has ruled out. */
-  private final boolean[] excluded;
+  /** All ones for a symbol that an escape has ruled out, and 0 for others. */
+  private final byte[] excluded;
 
   private int[] pool = new int[32];
   private int used = ENTRIES;
   private int given;
+  RangeCoder last; int swept; void sweep(RangeCoder c){last=c; int s=lists.sweep(); for(int i=0;i<used;i+=16)s+=pool[i]; swept=s;}
 
   /** The symbols are below this, which is at most 512. */
   Frequencies(int alphabet) {
@@ -54,7 +55,7 @@ final class Frequencies {
   Frequencies(int alphabet, int memory) {
     this.memory = memory;
     this.alphabet = alphabet;
-    this.excluded = new boolean[alphabet];
+    this.excluded = new byte[alphabet];
   }
 
   /** Adds a context for the next symbol. The narrowest comes first. */
@@ -66,6 +67,7 @@ final class Frequencies {
 
   /** As the methods of {@link RangeCoder}. */
   int code(RangeCoder coder, int value) {
+    if (coder != last) sweep(coder);
     int levels = given;
     given = 0;
     int list = lists.get(contexts[0]);
@@ -108,8 +110,8 @@ final class Frequencies {
       exclude(list);
     }
     symbol = symbol < 0 ? coder.uniform(value, alphabet) : symbol;
-    Field.require(!excluded[symbol]);
-    Arrays.fill(excluded, false);
+    Field.require(excluded[symbol] == 0);
+    Arrays.fill(excluded, (byte) 0);
     for (int narrower = 0; narrower < level && used < MAX_POOL - 2 * ONCE; narrower++) {
       add(contexts[narrower], symbol);
     }
@@ -118,7 +120,7 @@ final class Frequencies {
 
   private void exclude(int list) {
     for (int at = list + ENTRIES, end = end(list); at < end; at++) {
-      excluded[pool[at] & SYMBOL] = true;
+      excluded[pool[at] & SYMBOL] = -1;
     }
   }
 
@@ -195,7 +197,7 @@ final class Frequencies {
   }
 
   private int count(int at) {
-    return excluded[pool[at] & SYMBOL] ? 0 : pool[at] >> SYMBOL_BITS;
+    return (pool[at] >> SYMBOL_BITS) & ~excluded[pool[at] & SYMBOL];
   }
 
   private int end(int list) {

@@ -17,6 +17,7 @@ final class IntMap {
     return (int) slots[find(key)];
   }
 
+  int sweep() { int s=0; for (int i=0;i<slots.length;i+=8) s+=(int) slots[i]; return s; }
   void put(int key, int value) {
     int at = find(key);
     size += slots[at] == 0 ? 1 : 0;

@@ -87,10 +87,8 @@ public final class ScriptReader {
     for (int column = 0; column < Column.COUNT; column++) {
       int from = scriptStarts[column];
       int length = columns[column].position() - from;
-      if (length > 0) {
-        Columns.writePlain(out, column, fields[column], from, length);
-        scriptStarts[column] += length;
-      }
+      Columns.writePlain(out, column, fields[column], from, length);
+      scriptStarts[column] += length;
     }
   }
 

@@ -13,6 +13,7 @@ import interisland.zone.Revision;
 import interisland.zone.ZoneRules;
 import interisland.zone.delta.Edits;
 import interisland.zone.delta.ScriptWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class Workbench {
   final Prefetcher prefetcher = new Prefetcher();
   final Namesakes namesakes = new Namesakes();
 
+  private final long[] wanted = new long[Prefetcher.WRITER_NAMES];
   private long bytesRead;
   private long readLimit = Long.MAX_VALUE;
   private final ByteWriter script = new ByteWriter();
@@ -112,7 +114,8 @@ final class Workbench {
   }
 
   void put(Revision revision, Edits edits) {
-    for (int edit = 0; edit < edits.count(); edit++) {
+    for (int edit = 0, fetched = 0; edit < edits.count(); edit++) {
+      fetched = edit < fetched ? fetched : fetchFrom(revision, edits, edit);
       workOut(revision, edits, edit);
       bytesRead +=
           revision.put(
@@ -125,12 +128,39 @@ final class Workbench {
     }
   }
 
+  /**
+   * Fetches the entries that the edits from this one on will change, and returns the first edit
+   * that it left out. The held names of a short script are in the cache from its reading.
+   */
+  private int fetchFrom(Revision revision, Edits edits, int first) {
+    boolean cached = edits.count() <= Prefetcher.WRITER_NAMES;
+    int names = 0;
+    int edit = first;
+    for (; edit < edits.count() && names < wanted.length - 1; edit++) {
+      boolean born = edits.bytesBefore(edit) == 0;
+      if (born || !cached) {
+        wanted[names++] = edits.hash(edit);
+      }
+      // A name that comes or goes changes its parent's count of children.
+      if (born || edits.adds(edit) == edits.end(edit)) {
+        int parent = edits.name(edit) + edits.bytes()[edits.name(edit)] + 1;
+        wanted[names++] = Name.hash(edits.bytes(), parent, edits.deletes(edit) - parent);
+      }
+    }
+    if (names > 1) {
+      revision.expectNames(wanted, names, prefetcher);
+    }
+    return edit;
+  }
+
   /** Seeks the name, and leaves what it is to own in {@link #after}. */
   private void workOut(Revision revision, Edits edits, int edit) {
     byte[] bytes = edits.bytes();
     int name = edits.name(edit);
     int nameEnd = edits.deletes(edit);
-    ZoneRules.checkWithin(revision.apex(), bytes, name, nameEnd);
+    if (edits.bytesBefore(edit) == 0) { // any other name was found in the zone
+      ZoneRules.checkWithin(revision.apex(), bytes, name, nameEnd);
+    }
     Node before = revision.seek(bytes, name, nameEnd, edits.hash(edit));
     if (before.recordsTo() - before.recordsFrom() != edits.bytesBefore(edit)) {
       throw new MalformedException(
@@ -146,7 +176,13 @@ final class Workbench {
     int delete = edits.deletes(edit);
     int add = edits.adds(edit);
     after.clear();
-    for (int at = before.recordsFrom(); at < before.recordsTo(); at = Records.next(old, at)) {
+    int at = before.recordsFrom();
+    // Most edits delete all that a name owns.
+    if (Arrays.equals(old, at, before.recordsTo(), bytes, delete, edits.adds(edit))) {
+      at = before.recordsTo();
+      delete = edits.adds(edit);
+    }
+    for (; at < before.recordsTo(); at = Records.next(old, at)) {
       if (delete < edits.adds(edit) && Records.compare(old, at, bytes, delete) == 0) {
         delete = Records.next(bytes, delete);
         continue;
