@@ -136,9 +136,8 @@ public final class Registry {
     moves = new Moves(context, this, listener);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public // comparing whole plans on every log entry would be slow
-  FeedTopology topology() {
+  @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
+  public FeedTopology topology() {
     Federation federation = context.directory().federation();
     if (topology == null || topology.federation != federation) {
       topology = new FeedTopology(federation, context.directory().routes(), context.island());

@@ -80,9 +80,8 @@ public final class Tenures {
   }
 
   /** Takes the directory's deeds, and says whether they differ. */
-  @SuppressWarnings("ReferenceEquality")
-  public // comparing all deeds on every log entry would be slow
-  boolean adopt(Deeds latest) {
+  @SuppressWarnings("ReferenceEquality") // comparing all deeds on every log entry would be slow
+  public boolean adopt(Deeds latest) {
     boolean differs = !founded || (latest != deeds && !latest.all().equals(deeds.all()));
     deeds = latest;
     if (differs) {
