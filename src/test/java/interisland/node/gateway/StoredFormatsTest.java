@@ -57,6 +57,7 @@ class StoredFormatsTest {
     "formats-0.2.0.zip, b0ef984032286dd28f57f492cf06cb1c49b589b89ca8516a0b03f20f87ff02ee",
     "formats-0.3.0.zip, 887e19e22b8a1df0d4043c5e7e714ac40b63102ddbd0fe78ad1a9919488a4eb8",
     "formats-0.4.0.zip, 2fcf40e03ea8d3f1b38ba3bf7e03ecf31c4d2823f4a49b96dd5a46ceb50b31af",
+    "formats-0.5.0.zip, b18efd237eb0a3a971b9e54273e788b79bdd503a55a9fcabc9c4722634c28e2f",
   })
   void aReleasedSampleNeverChanges(String name, String sha256) {
     assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);
