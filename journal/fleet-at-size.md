@@ -47,6 +47,32 @@ The day now has each ask another site, and `--one-popular` gives the old case. T
 A burst's writes are 39 times those for 30 sites, and the target is three. Its body is stored once, but each site's flights, custody and stream rows are logged, and written again at each flush.
 Checking the sites' signed heartbeats is about a quarter of the idle state loop.
 
+## What still grows
+
+The script that compares 12 sites with 72 ran twice more at `b136d5c9`, on a busy machine. **It failed both times, on different rows.** Its other eight ratios held in both.
+
+| 72 sites against 12 | limit | on 6 cores | on 12 cores |
+|---|---|---|---|
+| a site's wait for an update | 1.5 | **2.91** (1,264 ms against 434) | 1.46 (638 against 438) |
+| idle log entries | 3 | **3.26** (88 against 27) | 0.42 (14 against 33) |
+| a burst's writes | 3 | 1.91 (9.4 MB against 4.9) | **3.09** (14.7 against 4.7) |
+
+The first two seem to measure how short the 72 sites are of CPU. The third is ours. The guess is that a starved leader gathers more into each entry, and so writes less.
+
+In the simulation, a burst of 4,000 edits left 0.92 MB of effects at the leader with 30 sites, and 1.89 MB with 120: 11 kB a site. Through zstd at level 1 they are 0.21 and 0.29 MB, so each flush mostly repeats itself.
+The real leader wrote 61 kB a site, so compressing effects would take a sixth off the 39 times, and cost CPU in every drain. It was not built. The rest was not broken down.
+Three times would need a site's progress through a shared message to stay out of the log.
+
+A join under headquarters' own suffix sends each keeper the deed with its padded papers. These are bytes in the 20 s after each of three joins, heartbeats included.
+
+| least padding | to a keeper | both ways |
+|---|---|---|
+| 1,024, as it is | 2,403 to 2,611 | 2,777 to 3,056 |
+| 512 | 1,889 to 2,097 | 2,261 to 2,540 |
+| 256 | 1,525 to 1,733 | 1,897 to 2,176 |
+
+**The padding stays.** Even 256 misses 2 kB both ways, and every party would then learn more from a deed's length about how much its suffix hides. A deposit cannot leave the papers out, since the signature covers them and a restored headquarters may still owe them to the site.
+
 ## The simulation
 
 With [excerpts](directory-excerpts.md), 2,000 sites need 6.1 GB. The day took 13 minutes on seed 1 and 11 on seed 3, and all 31,832 answers were right in each.
