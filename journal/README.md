@@ -119,6 +119,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
 | [directory-excerpts](directory-excerpts.md) | how a site hears only what concerns it, and still denies no name wrongly |
+| [forgotten-joins](forgotten-joins.md) | what a restored headquarters holds back until it knows every site again |
 | [fleet-at-size](fleet-at-size.md) | a day of 2,000 sites, simulated and on separate machines |
 | [fleet-costs](fleet-costs.md) | silent sites, joins, and storing a change once for 2,000 sites |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
@@ -164,6 +165,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
 | [checking-excerpts-and-votes](checking-excerpts-and-votes.md) | a second look at excerpts of the directory, votes to skip, refills and the stopwatch |
 | [checking-fleets-and-sites](checking-fleets-and-sites.md) | a second look at local zones, shared changes, plan differences and the operator's new commands |
+| [checking-pages-coder-and-papers](checking-pages-coder-and-papers.md) | a second look at tickets in pages, drafts, the coder and AF_XDP, and files that were never compared with their deed |
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
@@ -502,7 +504,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `fast_giver_lowers_ceiling` | fixed | [notes](bugs/fast_giver_lowers_ceiling.md) |
 | `skipped-update-shown` | fixed | [notes](checking-excerpts-and-votes.md) |
 | `unknown-site-denied` | fixed | [notes](checking-excerpts-and-votes.md) |
-| `forgotten-site-called-vacant` | open | [notes](checking-excerpts-and-votes.md) |
+| `forgotten-site-called-vacant` | fixed | [notes](forgotten-joins.md) |
 | `abandoned-refill-holds-the-seat` | open | [notes](checking-excerpts-and-votes.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
@@ -607,6 +609,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move-goes-below-local-serial` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
+| `late-papers-check-no-file` | fixed | [notes](checking-pages-coder-and-papers.md#the-loss) |
+| `damaged-key-id-blames-the-keys` | open | [notes](checking-pages-coder-and-papers.md#a-false-alarm) |
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
