@@ -130,6 +130,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [catch-up-bytes](catch-up-bytes.md) | every second of catch-up; repair from the start; framing |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
+| [last-seconds](last-seconds.md) | catch-up under loss; trials on an edit's cost; the link's targets, old and new |
 | [agents](agents.md) | another implementation's agent as a queue, and a day through ION |
 | [tcp](tcp.md) | large bundles by TCPCL version 4 and STCP |
 | [shared-letters](shared-letters.md) | one message for several islands |

@@ -62,6 +62,19 @@ Three runs went wrong first.
 - At 120 times real speed the backlog left at 240 Mbit/s, and ION's UDP socket dropped over 5,000 datagrams. Earth sent 12.9 MB, and Mars took five hours.
   STCP was not harmed. **The rate to an agent is not searched for,** so a UDP contact's rate must be one that the agent can read.
 
+### Again, with no CRC on the payload
+
+91ac45b1 ran the same day, once each way. Its bundles have [no CRC on the payload](catch-up-bytes.md#framing), which ION accepts. Neither island had an alarm at any of six looks.
+
+| | UDP | STCP |
+|---|---|---|
+| bundles in ION at the end of the gap | 0 | 0 |
+| bundles, and MB from Earth, in the first 55 s of the pass | 3,144; 4.42 | 78; 4.24 |
+| packets sent again, all day | 0 | 0 |
+| ION's CPU, from the edits until Mars was current | 2.61 s | 0.16 s |
+| Mars is current, after the pass opens | 1,541 s | 1,555 s |
+| all tickets are answered | 2,702 s | 2,722 s |
+
 ## Invalid bundles, and plans
 
 Deleting expired bundles, as RFC 9171 asks, would let a clock that is 45 days wrong cut a link. An age block avoids that, at about eight bytes on every datagram.

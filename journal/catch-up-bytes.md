@@ -32,7 +32,7 @@ The load generator fell behind in all runs but one, so they show nothing about l
 | peak MiB there | 488, 487 | 571, 507 |
 | seconds, at 5% in bursts of 50 | 79.6, 73.4 | 61.4, 63.3, 64.8 |
 
-In the slowest lossy run the link was done after 55 s, and the state threads then waited for a core 45% of the time. That run also missed the lookups' p99.
+In the slowest lossy run the link was done after 55 s, and the state threads then waited for a core 45% of the time. That run also missed the lookups' p99. [An idle machine](last-seconds.md) later took 57.3 s.
 
 Three more runs gave no time. One of each build broke off when the machine's load passed 200; in both, an island's log stood still. The third stalled at 94% under loss, which was the benchmark's fault.
 It skipped the clock 4 s after Earth's last packet, and so ended the repair, which now needs 5 s to reach the backlog's end. It waits 15 s more now.
