@@ -104,7 +104,7 @@ A small segment pays for the reading too, which is at most a few MB; that was no
 | an idle link, MB a day | 2 to 96 | 1 | 0.77 to 0.96, [in simulated time](pulses.md) |
 | catch-up with no loss, s | 68 | 50 | 48.0 to 48.9 on an idle machine; up to 50.3 on crowded cores |
 | at 5% loss, in bursts of 50 | 71.5, on an earlier build | 60 | 57.3 in one idle run; 61 to 67 on crowded cores |
-| kB offered to a link with 64 kbit/s of a planned 2,000 | 1,416 | 450 | 381 |
-| changes flow after a cut behind a NAT, s | 451 | 30 | 7.6; [8 and 26](real-rate.md#nat) in earlier runs |
+| kB offered to a link with 64 kbit/s of a planned 2,000 | 1,416 | 450 | 381, 374 |
+| changes flow after a cut behind a NAT, s | 451 | 30 | 7.6, 9.9; [8 and 26](real-rate.md#nat) in earlier runs |
 | after a cut at 2.4 kbit/s | 78 to 140 | 60 | 20 to 50, [in simulated time](thin-links.md) |
 | signed zones, times xz | 1.2 | 1.05 | 1.01 and 0.99; IP and UDP headers add 0.02 |
