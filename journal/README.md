@@ -552,6 +552,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `corrected_origin_clock_freshens_followed_zone` | partly fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `member_added_in_dispute_answers_wrongly` | fixed | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
+| `check_passes_new_key_before_switch` | open | [notes](bugs/check_passes_new_key_before_switch.md) |
 | `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
 | `moved_alias_misses_once_zone_is_partial` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |

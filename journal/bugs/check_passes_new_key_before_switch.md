@@ -1,0 +1,6 @@
+# `check` passes a key that the gateway refuses until the switch
+
+Script: `check_passes_new_key_before_switch`. Found when the record tried AF_XDP on islands that had not been switched. **Open.**
+
+`check` reads a config by the rules of 0.5, while the last 0.4 runs the gateway until `upgrade`. So `check` passes `xdp_interface` or `wait_for_reply_s`, and the gateway then stops at its start with "unknown key".
+The message names the line, and nothing is lost. The steps in the AF_XDP guide, "check, then restart", lead straight to it.
