@@ -119,6 +119,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
 | [directory-excerpts](directory-excerpts.md) | how a site hears only what concerns it, and still denies no name wrongly |
+| [forgotten-joins](forgotten-joins.md) | what a restored headquarters holds back until it knows every site again |
 | [fleet-at-size](fleet-at-size.md) | a day of 2,000 sites, simulated and on separate machines |
 | [fleet-costs](fleet-costs.md) | silent sites, joins, and storing a change once for 2,000 sites |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |
@@ -140,7 +141,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [thin-links](thin-links.md) | a site at 2.4 kbit/s after a cut |
 | [ages-without-clocks](ages-without-clocks.md) | dating another island's word by round trips |
 | [one-set-of-rules](one-set-of-rules.md) | dropping the code for old versions, and restarting the links |
-| [owners-of-a-feed](owners-of-a-feed.md) | giving each stored fact of a feed one owner, with the same bytes |
+| [owners-of-a-feed](owners-of-a-feed.md) | giving each stored fact of a feed one owner, with the same bytes; splitting the package |
 | [federation-scale](federation-scale.md) | what grew with the federation |
 
 ## The process
@@ -165,6 +166,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
 | [checking-excerpts-and-votes](checking-excerpts-and-votes.md) | a second look at excerpts of the directory, votes to skip, refills and the stopwatch |
 | [checking-fleets-and-sites](checking-fleets-and-sites.md) | a second look at local zones, shared changes, plan differences and the operator's new commands |
+| [checking-pages-coder-and-papers](checking-pages-coder-and-papers.md) | a second look at tickets in pages, drafts, the coder and AF_XDP, and files that were never compared with their deed |
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
@@ -503,7 +505,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `fast_giver_lowers_ceiling` | fixed | [notes](bugs/fast_giver_lowers_ceiling.md) |
 | `skipped-update-shown` | fixed | [notes](checking-excerpts-and-votes.md) |
 | `unknown-site-denied` | fixed | [notes](checking-excerpts-and-votes.md) |
-| `forgotten-site-called-vacant` | open | [notes](checking-excerpts-and-votes.md) |
+| `forgotten-site-called-vacant` | fixed | [notes](forgotten-joins.md) |
 | `abandoned-refill-holds-the-seat` | open | [notes](checking-excerpts-and-votes.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
@@ -608,6 +610,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move-goes-below-local-serial` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
+| `late-papers-check-no-file` | fixed | [notes](checking-pages-coder-and-papers.md#the-loss) |
+| `damaged-key-id-blames-the-keys` | open | [notes](checking-pages-coder-and-papers.md#a-false-alarm) |
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
@@ -618,6 +622,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `recorded-bundle-takes-a-session` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `stopped-gateway-refuses-late` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |
@@ -797,7 +802,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K92. A ticket is not given within 50 ms at p99 beside bulk work or on a busy disk. Runs gave 72 ms on this version, and 173, 196 and 483 ms on earlier builds. | open: `gateways_fail_in_turn_in_a_drain` |  |
 | K93. An empty gateway refills at ten times the customer's size. It takes 69 to 91 s, and the other gateways' p99 rises to 78 ms. | a feature or speed, and left |  |
 | K94. Two exports, backups or `zone load`s run at once on a two-core gateway. No other HTTP call is served, `/healthz` times out, and a sound gateway gives up the floating address. | fixed |  |
-| K95. One miss on a clean link sends 284 bundles out and 509 back, where the brief allows one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |
+| K95. One miss on a clean link sends 284 bundles out and 509 back, where the requirements allow one request bundle for a name in each contact. An idle link carries 16 to 66 MB a day. | fixed: `quiet_link_cost` |  |
 | K96. A name is requested more than once (P7) after a restore at either end, an unreadable reply, an origin's rollback or an upgrade from 0.1. It may also happen for an apex whose two zones both have a backlog. | fixed | [notes](bugs/k96-apex-with-two-backlogs.md) |
 | K97. A packet is lost inside a deep backlog on a long hop. Its message waits for a round trip, although ordinary loss is promised to cost none. This is worse than in 0.2.0. | open | [notes](bugs/k97-loss-in-a-deep-backlog.md) |
 | K98. A link is cut with `spare_share = 0`, through an ION agent or towards a neighbour at 0.1, or a receiving gateway dies with no station in front. Each costs a round trip. | documented, and breaks no promise |  |

@@ -46,7 +46,8 @@ public record Island(
         state.add(
             new StreamTransport(
                 state, directory::federation, directory::routes, directory::keyring));
-    OwnSuffixes suffixes = state.add(new OwnSuffixes(state, ledger, directory::federation));
+    OwnSuffixes suffixes =
+        state.add(new OwnSuffixes(state, ledger, directory::federation, directory::awaitsJoins));
     Feeds feeds = new Feeds(state, ledger, transport, directory, suffixes);
     Upstream upstream =
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
@@ -67,7 +68,7 @@ public record Island(
     OwnZones ownZones =
         state.add(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
-    ownZones.connect(feeds.localPlaces());
+    ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
     state.add(
         new SerialGuard(state, ledger, suffixes::bars, suffixes.local()::everHad, feeds::released));
