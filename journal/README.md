@@ -769,7 +769,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-key-of-another-certificate.md) |
 | K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
-| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | partly fixed: `retry_storm` | [notes](bugs/k61-retry-storm.md) |
+| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | fixed for rounds of 12 ms: `retry_storm`; slower rounds and real networks are untried | [notes](bugs/k61-retry-storm.md) |
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
 | K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |

@@ -11,10 +11,10 @@ with open(HERE / "miss-load.csv", newline="") as file:
     rows = list(csv.DictReader(file))
 
 figure, panel = plt.subplots(figsize=(6, 3.6), layout="constrained")
-for version, marker in (("before", "x"), ("after", "o")):
+for version, label, marker in (("c1116320", "version 0.4", "x"), ("9c76087f", "version 0.5", "o")):
     own = [row for row in rows if row["version"] == version]
     points = ([int(row[column]) for row in own] for column in ("offered_per_s", "on_time_per_s"))
-    panel.scatter(*points, marker=marker, label=version)
+    panel.scatter(*points, marker=marker, label=label)
 panel.axline((0, 0), slope=1, color="grey", linestyle=":", label="all")
 panel.set(xlabel="misses offered a second", ylabel="tickets within 250 ms, a second")
 panel.legend()

@@ -34,10 +34,29 @@ That came true once [tickets were cheaper](life-of-a-miss.md). **The target is n
 | `overload_makes_every_ticket_late`: capacity | 19,836, 74,658, 23,568 | 27,654, 17,967, 39,617 |
 | on time, in % of that | 67, 0, 97 | 102, 161, **48** |
 
-![Tickets on time against the misses offered](miss-load.png)
-
 A share above 100% means that the capacity was measured too low, probably while the compiler still had part of the core.
 The script can also measure it too high. It asks from one address and counts every reply, and past 32,000 a second that address is refused as a flood. Both runs that failed it had such a capacity.
 
 In a profile, a ticket took 30 µs and a refusal 5.5, nearly all of that in the kernel. At twice the capacity, the share is then (30 − 11) / (30 − 5.5), or 78%.
 Leaving the excess unanswered would give about 95%, by the same arithmetic. We did not build that: a fifth more tickets would cost every other host a timeout, in place of a prompt refusal with its reason.
+
+## Against c1116320
+
+These ran in turn on four idle cores, beside two other labs. `bench/miss-load` had `--seed 4817 --seconds 6 --also 0.6 3`. Its generator kept up, and no answer was wrong.
+
+| | c1116320 | 9c76087f |
+|---|---|---|
+| `bench/miss-load`: capacity, a second | 18,297, 14,424, 15,923 | 24,991, 24,020, 23,397 |
+| on time at twice that, a second | 0, 0, 0 | 22,627, 24,159, 26,746 |
+| in % of the capacity | 0, 0, 0 | 91, 101, 114 |
+| `overload_makes_every_ticket_late`: capacity | 13,325, 18,249, 21,105 | not shown, 69,155, 42,414 |
+| on time, in % of that | 0, 0, 0 | no verdict, as its load fell behind; **0**; **44** |
+
+![Tickets on time against the misses offered](miss-load.png)
+
+**The benchmark passed three times, and the script never.** The handling of overload is the same as in the table before, so the benchmark's better shares come from its lower capacities, and are no gain.
+
+The script's capacities are again over the 32,000 a second that one address may have, so they count refusals. It then offered about 5.8 and 3.5 times the benchmark's capacity.
+At 138,000 a second, refusals alone would take three quarters of the core, and they run ahead of tickets. That would explain why none was on time, but so might the script's own client, which is one Python thread. We left the script as it is.
+
+In one run on a busy machine, the overload's core went half to tickets, a third to the lookup worker, and a seventh to the optimising compiler. No small change would win much of that.

@@ -23,7 +23,7 @@ With 32 batches while it keeps up, a real storm hid in them for half a second, s
 
 The cost is up to 3 MB more for a worker, and more rounds when they are slow and the load is over about 40,000 a second.
 
-**The script still fails, and no run on real processes shows a gain.** These percentages were late, where 1 is allowed. The two builds ran in turn.
+**The script still failed, and no run on real processes showed a gain.** These percentages were late, where 1 is allowed. The two builds ran in turn.
 
 | machine | 18f08f70 | with A, B and C |
 |---|---|---|
@@ -102,3 +102,13 @@ On a machine with one to four times as much work as cores, the script gave these
 |---|---|---|---|---|---|
 | without the change | 11.4 | 9.0 | 17.0 | 16.0 | 15.8 |
 | with it | 1.3 | 4.0 | 3.3 | 2.3 | 38.4 |
+
+On idle cores **the script passed three times of three**, and the generator kept up. The builds ran in turn, though c1116320 had two other labs on other cores.
+
+| | late, % | lookups asked twice, of 420,000 | median, ms |
+|---|---|---|---|
+| c1116320 | **3.4**, 0.5, 0.2 | 59,531, 15,961, 8,255 | 16.9 to 17.9 |
+| 9c76087f without the change | 0.5, **1.3**, 0.0 | 8,849, 18,375, 79 | 16.9 |
+| 9c76087f | none at all | 0, 391, 0 | 14.8 |
+
+In the second after the pause, 283 to 557 lookups were late, against 5,704 to 10,811. The three rules were timed apart only in the model, and no real network was tried.

@@ -75,5 +75,45 @@ These are the workload and seed of `gateways_fail_in_turn_in_a_drain`, two or th
 | 1c5bc719 | 300 | no verdict: 81, 86, 86 | 2.3, 2.3, 2.4 |
 
 In the last row the host withheld 395 s of CPU, and the generators fell behind. All three were late in nearly the same windows, in which a start took up to 11 s. 55 of their 87 windows were within the limit.
-So the script has passed on 2f267f0e, but **not for five minutes, and no later build has a verdict**.
+So the script has passed on 2f267f0e, but not for five minutes. [The verdict](#the-verdicts) came later.
 On a busy machine, two runs of 70 s on 8b96140c had 0.10 and 0.02% late, and views after a median of 3.3 and 3.7 s. Their generator sent 0.3% of the lookups late, where 0.1% is allowed.
+
+## The verdicts
+
+9c76087f and c1116320 ran in turn on one guest, whose host withheld 7 s of the 9,600 that it gave. Three labs ran at a time, each on cores of its own, so that only about eight cores were busy. No answer was wrong, and no serial older.
+
+### Killed in turn: failed, in two runs of three
+
+| build | seconds | late in the worst 10 s, % | windows over 1% | the first 10 s, which are not judged | lookups that the generator sent late |
+|---|---|---|---|---|---|
+| c1116320 | 70 | no verdict: 67 | 4 of 6 | 32 | 0.25% |
+| 9c76087f | 300 | **3.57** | 2 of 29 | 16 | 0.09% |
+| | 300 | **1.43** | 1 of 29 | 12 | 0.06% |
+| | 300 | 0.04 | none | 10 | none |
+
+The runs that failed are those in which the generator was held up too, though by less than would void them. That points to the machine, but their logs were not kept, so the three windows were not traced.
+
+We did trace a run of 200 s on a busy machine. Each window over 1%, after the first, followed a start that took at least 3.8 s to count, where 1.5 to 2.3 is usual. The next kill then leaves one gateway of three, which must refuse.
+So with kills 3 s apart there is about a second to spare, and only a quicker start of the JVM would add to it.
+
+### Returns: the fence's target is met, and the others are missed
+
+These are three runs each of `bench/come-back --seed 4817 --misses 0 --away 15 15`. The generator kept up.
+
+| seconds | target | c1116320 | 9c76087f |
+|---|---|---|---|
+| in the drain, until it counts | 1.5 | as its own table | 1.37, 1.04, 1.43, 1.12, 1.41, 0.92 |
+| until it answers through a peer | | | 1.37, 1.03, 1.43, 1.07, 1.40, 0.92 |
+| from its own table | 3 | 5.15, 3.96, 3.99, 4.05, 3.70, 3.52 | **3.48, 3.54, 3.44, 3.52, 3.12, 3.43** |
+| an empty disk | 3 | 3.75, 4.95, 4.35 | **4.42, 5.29, 4.78** |
+| the whole island | | 2.32, 2.48, 2.94 | 3.10, 3.18, 2.48 |
+| peak MiB | 450 | 491 to 588 | **489 to 567** |
+| bytes written for an edit | | 542 to 558 | 189 to 191 |
+
+**The own table.** The checkpoint is loaded after 0.9 to 1.3 s, and effects take 2.0 to 2.5 s more, whether they are its own or a peer's. A profile had one peak, 0.5 s for the kernel to zero fresh pages. The rest was spread thinly. We found nothing small to mend.
+
+**The whole island** waits for its second gateway. In each run two of the three took 1.1 to 1.4 s over their own effects, and the third 0.4 to 0.6. That fits the rarer checkpoints, which are part of the gain in the last row. c1116320 does not report its steps, so it is not proved.
+Gathering refused lookups (4b7f7d21) was tried again on a busy machine: 2.6, 5.4 and 2.8 s, in turn with 4.0, 3.3 and 2.5. The refusing threads took about two fifths of a core either way.
+
+**An empty disk is slower than on c1116320 in all three pairs.** It asks after 0.9 to 1.0 s, waits 2.4 to 3.2 s for the leader's checkpoint and its copy, and needs 1.1 s more.
+The quicker drain was 87% done by then, against 69%, so there was more history to copy. We did not time that apart. Here zones first should gain, since they alone are copied in 0.1 s.
