@@ -39,10 +39,10 @@ public record Remnants(Context context, Replicas replicas) {
    * Makes a remnant of an emptied replica whose zone only replies have told of. The list here is
    * older than that zone, and would deny its names.
    *
-   * @param time when the origin still had the zone, by its clock, which may be far ahead
+   * @param time when the origin still had the zone, by the clock that also dates its lists
    */
   public void leaveUntilListed(Feed feed, Name apex, long time) {
-    feed.remnants.add(apex, Heir.listAfter(Math.min(time, context.replica().time())));
+    feed.remnants.add(apex, Heir.listAfter(time));
   }
 
   /** In a new epoch, only a whole zone that is still shown from the old one can be behind. */
