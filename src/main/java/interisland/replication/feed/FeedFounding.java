@@ -47,8 +47,9 @@ final class FeedFounding {
   }
 
   /**
-   * Has the nearest islands that would take our feed from us told of a session that never was. One
-   * that knew an earlier life of ours then says so at once, and not after its next long silence.
+   * Queues a notice of an ended session, which never existed, for the nearest islands that would
+   * take our feed from us. An island that knew an earlier life of ours then says so at once, and
+   * not after its next long silence.
    */
   void greet() {
     String self = context.island();
@@ -62,7 +63,10 @@ final class FeedFounding {
         .forEach(island -> registry.settings.orphans.add(new Registry.Orphan(island, self, 0)));
   }
 
-  /** Every island works out the same sessions from the same facts, so no message is needed. */
+  /**
+   * Sets up a lab's replicas and sessions. Every island works out the same sessions from the same
+   * facts, so no message is needed.
+   */
   void seed(
       Map<String, List<ZonePattern>> patterns,
       List<SeedZone> zones,

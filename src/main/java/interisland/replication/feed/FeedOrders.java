@@ -166,7 +166,10 @@ final class FeedOrders {
     throw new Refusal(Refusal.Reason.NOT_FOUND, "the zone " + apex + " is not held whole here");
   }
 
-  /** An order that is only repeated must not throw away the round trip that is under way. */
+  /**
+   * Ends the session if the order is new. A repeated order must not waste the round trip that is
+   * under way.
+   */
   private static void restart(Feed feed, boolean news) {
     feed.session.clearRejection();
     if (news) {

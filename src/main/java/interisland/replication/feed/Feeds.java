@@ -223,7 +223,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     listeners.add(listener);
   }
 
-  /** Tells the listeners that a zone which was withheld for no reason of the feeds' is shown. */
+  /**
+   * Tells the listeners that a zone is shown again, after something outside the feeds withheld it.
+   */
   public void released(Name apex) {
     Feed own = registry().feeds.get(context.island());
     Listing listing = own == null ? null : own.catalog.get(apex);
@@ -255,7 +257,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /**
    * Whether what an origin says in this epoch may be used: it is the epoch of the zone list held,
-   * or no list is held. Another waits for that epoch's list, and so for an operator's adoption.
+   * or no list is held. Any other epoch waits for its own list, and so for an operator's adoption.
    */
   public boolean accepts(String origin, long epoch) {
     Feed feed = registry().feeds.get(origin);
@@ -268,7 +270,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().topology().federation.excerpt() != null && feed != null && !feed.listed();
   }
 
-  /** The time from which an origin's word ages, if it states this one and arrives now. */
+  /** The time from which an origin's message ages, if it states this time and arrives now. */
   public long believed(String origin, long stated, long now) {
     return registry().topology().believed(origin, stated, now);
   }
@@ -279,8 +281,8 @@ public final class Feeds implements StateModule<FeedCommand> {
   }
 
   /**
-   * Whether the name's suffix has moved, and its holder may not have had the deed at this time of
-   * its own: it has sent no list yet, or a later one.
+   * Whether the name's suffix has moved, and the new holder may have lacked the deed at this time,
+   * by its own clock. Only a zone list that it made earlier rules that out.
    */
   public boolean mayPrecedeDeed(Name name, long time) {
     Deed deed = registry().tenures.deeds().of(name);
@@ -382,7 +384,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         || tenures.isAwaited(name);
   }
 
-  /** Changes whenever {@link #isClosed} may have, for any name. */
+  /** A number that changes whenever {@link #isClosed} may have changed for any name. */
   public long closedVersion() {
     return context.suffixes().version() + registry().tenures.state.version;
   }
@@ -513,7 +515,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   @Override
   public Object apply(FeedCommand command) {
     followDeeds();
-    // An earlier command of this entry may have replaced a zone that this one has by number.
+    // An earlier command of this entry may have replaced a zone that this command names by number.
     hiding.followSuffixes();
     publisher.finishEntry(registry().own());
     switch (command) {
@@ -610,7 +612,8 @@ public final class Feeds implements StateModule<FeedCommand> {
     registry().reconcile(replicas);
     registry().watchSites();
     hiding.followSuffixes();
-    // The steps above may replace zones too, and no checkpoint would hold that the list is behind.
+    // The steps above may replace zones too. No checkpoint records that the list is behind, so it
+    // must catch up now.
     publisher.finishEntry(registry().own());
     for (Feed feed : registry().takeChanged()) {
 

@@ -43,7 +43,7 @@ final class Inspector {
 
   private record Key(AlarmKind kind, String subject) {}
 
-  /** A backlog that was first too large at one time, and may grow to this size until another. */
+  /** Excuses a backlog, which became too large at {@code since}, up to a time and a size. */
   private record Excuse(long since, long until, long bytes) {}
 
   /** By origin and subscriber. */
@@ -267,7 +267,10 @@ final class Inspector {
     raised = now;
   }
 
-  /** A long list is searched for partial replicas only at a measure. */
+  /**
+   * Whether the feed has withheld replicas that lookups need. A long list is searched only at a
+   * measure.
+   */
   private boolean holdsNames(Feed feed, boolean measure) {
     if (feed.recovery.isUnconfirmed() && !feed.holdings.rows().isEmpty()) {
       return true;
@@ -278,7 +281,10 @@ final class Inspector {
     return feed.behind().anyMatch(this::isReadForAName);
   }
 
-  /** An origin says nothing more of a partial replica whose names are all in zones below it now. */
+  /**
+   * Whether lookups read any name from this zone. An origin says nothing more of a partial replica
+   * whose names are all in zones below it now.
+   */
   private boolean isReadForAName(Zone zone) {
     Zones zones = context.editor().snapshot();
     for (Name name : zone.names()) {
@@ -304,7 +310,10 @@ final class Inspector {
     }
   }
 
-  /** Heartbeats are no progress: they go on while a zone never comes. */
+  /**
+   * Watches for a stalled feed. Heartbeats do not count as progress, as they go on even if a zone
+   * never comes.
+   */
   private void checkProgress(Feed feed, FeedTopology topology) {
     boolean waits =
         !feed.own
@@ -333,7 +342,8 @@ final class Inspector {
   }
 
   /**
-   * Whether a planned blackout explains a backlog: it lasts, or the island is catching up since.
+   * Whether a planned blackout explains a backlog: the blackout is on, or the island is catching up
+   * after it.
    */
   private boolean isPlanned(List<String> key, FeedStatus.Downstream status) {
     long now = context.replica().clock().now();

@@ -77,7 +77,9 @@ final class Sessions implements Transport.Reader {
     };
   }
 
-  /** The message may have been of any session, in either role. */
+  /**
+   * Ends all sessions with an island, in both roles, as its discarded message may belong to any.
+   */
   @Override
   public void discarded(String from) {
     rejectAll(from);
@@ -294,7 +296,7 @@ final class Sessions implements Transport.Reader {
     FeedSubscriber.State state = subscriber.state;
     if (state.notice != 0 && state.notice != control.session()) {
       if (!keepHistory && !StandIns.isNotice(control.session())) {
-        serving.standIns.announce(feed, subscriber); // it ignores a notice from its upstream
+        serving.standIns.announce(feed, subscriber); // an island ignores a notice from its upstream
       }
     } else if (state.session == control.session()
         || (state.suspended && StandIns.isNotice(control.session()))) {

@@ -164,7 +164,10 @@ public final class Partials implements StateModule<PartialCommand> {
     }
   }
 
-  /** Local names are never asked for, so only the list can tell of a zone that has them by name. */
+  /**
+   * The command to follow the holder of a catch-all, if one is due. Local names are never asked
+   * for, so only that island's list can show a zone that has them.
+   */
   private @Nullable PartialCommand nextFollow() {
     for (Name name : LocalZones.CATCH_ALLS) {
       Claim claim = replica.zones().snapshot().claim(name);
@@ -199,8 +202,8 @@ public final class Partials implements StateModule<PartialCommand> {
   }
 
   /**
-   * Sees to it that a name which a lookup missed will come. Returns null if it is under no zone or
-   * suffix, or our own resolver refuses it.
+   * Sees to it that a name which a lookup missed will come. Returns null if the name is under no
+   * zone or suffix, or our own resolver refuses it.
    *
    * @param confirm whether to ask the origin even though the name's zone here has an answer
    */
@@ -363,7 +366,8 @@ public final class Partials implements StateModule<PartialCommand> {
       return expectedAt(fetch);
     }
     long own = origin == null || origin.backlog.open() == 0 ? 0 : pending.getAsLong();
-    // Whose the unlogged are is not known, but a host that awaits much is likely to ask more.
+    // The owners of unlogged tickets are unknown, but a host that awaits much is likely to ask
+    // more.
     long more = Math.min(unlogged, 16 * own);
     return expectations.of(island, origin, 0, Turn.of(own + more, 0).level(), -1, more);
   }
@@ -490,7 +494,10 @@ public final class Partials implements StateModule<PartialCommand> {
     }
   }
 
-  /** An overridden name is never read, but could not be fetched again while the override stands. */
+  /**
+   * Whether a name must stay though unused: an island watches it, or it is overridden. An
+   * overridden name is never read, but could not be fetched again while the override stands.
+   */
   private boolean isNeeded(HeldName held) {
     return subscriptions.isWatched(held.apex(), held.name())
         || Overrides.has(replica.zones().snapshot(), held.name());

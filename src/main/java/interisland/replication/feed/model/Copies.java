@@ -51,7 +51,7 @@ public final class Copies {
     kept = new StoredMap<>(store, FeedTable.COPIES.key(origin), Kept.class);
   }
 
-  /** The hash of some parts and one more. That of no parts is empty. */
+  /** Extends the chained hash by one part. The hash of no parts is empty. */
   public static byte[] hashWith(byte[] hash, byte[] part) {
     return Sha256.of(new ByteWriter().sized(hash).toBytes(), part);
   }
@@ -133,7 +133,7 @@ public final class Copies {
     }
   }
 
-  /** Returns the zones that had one. */
+  /** Drops every kept copy, and returns the numbers of their zones. */
   public List<Long> dropAllKept() {
     List<Long> ids = List.copyOf(kept.keys());
     ids.forEach(this::dropKept);

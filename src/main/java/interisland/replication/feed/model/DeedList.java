@@ -37,7 +37,10 @@ public final class DeedList {
     row = saved == null ? null : Cbor.decode(saved, Row.class);
   }
 
-  /** Null until a heartbeat has said. Such a list speaks only for generation 0. */
+  /**
+   * The deeds, or null until a heartbeat has brought them. A list without deeds speaks only for
+   * generation 0.
+   */
   public @Nullable ListedDeeds get() {
     return row == null ? null : row.deeds;
   }

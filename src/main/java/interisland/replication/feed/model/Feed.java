@@ -92,7 +92,7 @@ public final class Feed {
   /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
   public long progress;
 
-  /** Stands for this object in a cache, without keeping it alive. */
+  /** Stands for this feed in a cache, without keeping the feed alive. */
   final Object identity = new Object();
 
   private final Context context;
@@ -257,7 +257,7 @@ public final class Feed {
   }
 
   /**
-   * Whether we want a listed zone whole but may not take it, as it is not this origin's here or has
+   * Whether we want a listed zone whole, but {@link #takes} refuses it as another origin's or as
    * forked.
    */
   public boolean declines(Listing listing) {

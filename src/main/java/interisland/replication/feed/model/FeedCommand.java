@@ -114,7 +114,10 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** As {@link SendAlike}, with only the digest of a message that the transport keeps. */
   record SendKept(Send send, SortedMap<String, Long> others) implements FeedCommand {}
 
-  /** The leader's: posts a message to other subscribers too, by generation, if it fits them all. */
+  /**
+   * The leader's: as {@link Send}, and also to {@code others}, if the message still fits the
+   * generation of each.
+   */
   record SendAlike(Send send, SortedMap<String, Long> others) implements FeedCommand {}
 
   /** Checksums of the series that an {@link Instalment} needs, and that it leaves. 0 is none. */

@@ -34,7 +34,7 @@ public interface FeedListener {
   /** One of our own zones was hidden or published. */
   default void hidingChanged(Name apex) {}
 
-  /** The origin's zone list has come, and its claims say so. */
+  /** The origin's first zone list has come, and the claims now reflect it. */
   default void listed(String origin) {}
 
   /** The island has found out that it ran before it was formed, and has forgotten its serials. */

@@ -115,7 +115,7 @@ public final class FeedSubscriber {
     return state.session == 0 && state.suspended;
   }
 
-  /** For a subscriber that lacks changes. */
+  /** Since when the subscriber has been behind. Call it only for one that lacks changes. */
   public long behindSince() {
     return state.behindSince == 0 ? state.heardAt : state.behindSince;
   }

@@ -48,7 +48,7 @@ public final class FeedTopology {
   private final Map<String, String> upstreams = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
 
-  /** For the origin last asked about, the islands that take its feed from each. */
+  /** For the origin last asked about: by island, the islands that take the feed from it. */
   private Map<String, List<String>> tree = Map.of();
 
   private @Nullable String treeOrigin;
@@ -117,7 +117,10 @@ public final class FeedTopology {
     return offered;
   }
 
-  /** An offer to the holder itself calls a move off, or gives the suffix a deed of its own. */
+  /**
+   * Whether this island must sign the newest offer. An offer to the holder itself calls a move off,
+   * and needs a deed only if the suffix has none.
+   */
   private boolean isOursToSign(Title title) {
     Title.Offer offer = title.newestOffer();
     return offer != null
@@ -153,7 +156,7 @@ public final class FeedTopology {
             .anyMatch(area -> pattern.base().isWithin(area) || pattern.matches(area));
   }
 
-  /** At a site, its headquarters. */
+  /** The nearest other authority. At a site, that is its headquarters. */
   public String nearestAuthority() {
     return federation.parties().stream()
         .filter(Party::authority)
@@ -168,7 +171,10 @@ public final class FeedTopology {
     return upstreams.computeIfAbsent(origin, _ -> upstream(origin, self));
   }
 
-  /** An island's next towards an origin; the origin itself if the plan shows no way. */
+  /**
+   * The next island from {@code island} towards an origin, or the origin itself if the plan shows
+   * no way.
+   */
   public String upstream(String origin, String island) {
     return routes.upstream(origin, island, this::isIsland).orElse(origin);
   }
@@ -195,8 +201,8 @@ public final class FeedTopology {
   }
 
   /**
-   * The time from which an origin's word ages: the one that it states, unless the word cannot have
-   * come so fast. Then the origin's clock is ahead.
+   * The time from which an origin's message ages. That is the time which it states, unless the
+   * message cannot have come so fast, which shows that the origin's clock is ahead.
    */
   public long believed(String origin, long stated, long arrivedAt) {
     long time = Math.max(0, Math.min(stated, arrivedAt - lightMs(origin)));

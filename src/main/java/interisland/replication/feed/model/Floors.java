@@ -20,7 +20,7 @@ public final class Floors {
     this.store = store;
   }
 
-  /** Notes a zone's own head. */
+  /** Raises the zone's floor to its present sequence. */
   public void raise(Zone zone) {
     raise(zone, zone.head().sequence());
   }
@@ -32,7 +32,10 @@ public final class Floors {
     }
   }
 
-  /** The floor, or 0. The caller keeps it from now on, in the zone's head or holding. */
+  /**
+   * Removes and returns the floor, or 0. The caller keeps it from now on, in the zone's head or
+   * holding.
+   */
   public long take(String origin, Name apex, long epoch) {
     long sequence = of(origin, apex, epoch);
     if (sequence > 0) {

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Series} with those before it. None of this is replicated, so a new leader begins a new series.
  */
 public final class Instalment {
-  /** A series is encoded for its own subscribers, while all can share a message that is in none. */
+  /**
+   * No series begins if more other subscribers are behind. A series is encoded for its own
+   * subscribers, while all can share a message that is in no series.
+   */
   private static final int MAX_OTHERS_BEHIND = 2;
 
   /** The most series that one feed has open. Each keeps some megabytes of models. */

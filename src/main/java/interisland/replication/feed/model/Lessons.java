@@ -15,7 +15,7 @@ public final class Lessons {
   private final Store store;
   private final String origin;
 
-  /** What the stored lessons lead to, or null until they have been read. */
+  /** The series that the stored lessons lead to, or null until they have been read. */
   private @Nullable Series series;
 
   Lessons(Store store, String origin) {
@@ -23,7 +23,7 @@ public final class Lessons {
     this.origin = origin;
   }
 
-  /** A segment that cannot be read ends its series. */
+  /** Opens a segment for reading. One that cannot be read ends its series. */
   public ScriptReader open(byte[] segment) {
     if (Series.begins(segment)) {
       drop();

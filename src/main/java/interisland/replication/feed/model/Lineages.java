@@ -29,7 +29,7 @@ public final class Lineages {
     this.store = store;
   }
 
-  /** The start of the epoch, if nothing is noted for it. */
+  /** The apex's lineage in this epoch, or the start of the epoch if none is noted. */
   public Lineage get(String origin, Name apex, long epoch) {
     Key key = new Key(origin, apex);
     Lineage known = unsaved.get(key);

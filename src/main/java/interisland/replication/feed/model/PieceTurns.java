@@ -14,7 +14,7 @@ public final class PieceTurns {
   /** By zone, the turns that it has given up since its last piece. */
   private final Map<Long, Integer> givenUp = new HashMap<>();
 
-  /** How many pieces the transaction that sent the last one still has, or 0. */
+  /** How many pieces are left of the transaction that last sent a piece, or 0. */
   private int lastLeft;
 
   private long lastZone;

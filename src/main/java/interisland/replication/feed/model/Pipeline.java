@@ -45,7 +45,10 @@ public final class Pipeline {
       this(lane, listTo, moves, bytes, null, null, message);
     }
 
-    /** Plans made at one moment for which this is equal have the same message. */
+    /**
+     * A key for sharing: plans that are made at one moment, and have equal keys, give the same
+     * message.
+     */
     public List<Object> likeness(long listFrom) {
       return List.of(lane, listFrom, listTo, moves);
     }
@@ -63,14 +66,14 @@ public final class Pipeline {
   /** The mission time at which a bulletin was last planned. */
   public long bulletinAt;
 
-  /** For so many turns more, a fleet's site is taken to have no room. */
+  /** For how many more turns the subscriber is skipped, because its link had no room. */
   public int turnsPassedOver;
 
   public boolean isFull() {
     return drafts.size() >= MAX_MESSAGES;
   }
 
-  /** Not even to keep up with other subscribers. */
+  /** Whether no further message may be planned, not even to keep up with other subscribers. */
   public boolean isOverfull() {
     return drafts.size() >= 2 * MAX_MESSAGES;
   }

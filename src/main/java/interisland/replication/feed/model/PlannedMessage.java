@@ -25,7 +25,7 @@ public final class PlannedMessage {
   private boolean proposed;
   private boolean abandoned;
 
-  /** The callback runs when it has been committed. */
+  /** {@code committed} runs once the message has been committed. */
   public PlannedMessage(
       Context context,
       Turnstile turnstile,

@@ -61,7 +61,9 @@ public final class Seals {
         key(id, sequence), new ByteWriter().varint(place.seal()).varint(place.leaf()).toBytes());
   }
 
-  /** The last mark after one sequence and up to another, or else the first beyond. */
+  /**
+   * The last mark above {@code after} and at or below {@code upTo}, or else the first mark beyond.
+   */
   public Mark markNear(long id, long after, long upTo) {
     List<Mark> found = new ArrayList<>();
     scan(

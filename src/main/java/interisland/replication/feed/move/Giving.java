@@ -124,8 +124,8 @@ public record Giving(Context context, Registry registry) {
   }
 
   /**
-   * Whether the suffix takes names from a zone that stays here, so that they need a new one. Where
-   * no zone goes with it, the names that were denied count too.
+   * Whether the suffix takes names from a zone that stays here, so that they need a new zone. If no
+   * zone goes with the suffix ({@code alone}), the names that were denied count too.
    */
   private boolean cutsZone(Name suffix, boolean alone) {
     Deeds deeds = registry.topology().deeds();

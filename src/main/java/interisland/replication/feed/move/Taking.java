@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * while the island has held its name without a break. It runs only while a command is applied.
  */
 public record Taking(Context context, Registry registry, Hiding hiding) {
-  /** Says whether any deed has changed or has come with papers. */
+  /** Follows the directory's deeds, and returns whether any has changed or has come with papers. */
   public boolean follow() {
     Tenures tenures = registry.tenures;
     Deeds before = tenures.deeds();
@@ -93,7 +93,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     OwnSuffixes suffixes = context.suffixes();
     boolean gained = old == null || !deed.continues(old);
     if (papers != null) {
-      // An island that was formed from an export has had the deed without knowing what it promised.
+      // An island that was formed from an export has had the deed without its papers.
       boolean unchecked = !gained && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix);
       boolean open = inherit(suffix, papers, gained);
       if (gained || unchecked) {
@@ -130,8 +130,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   }
 
   /**
-   * With {@code unchecked}, a zone that is here already stays current only if it began as that
-   * version.
+   * Awaits a zone that the papers name, unless it is current here. With {@code unchecked}, a zone
+   * that is here already stays current only if it began as the promised version.
    */
   private void await(Papers.Apex apex, boolean unchecked) {
     Name name = apex.name();
@@ -159,13 +159,15 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       boolean hadLocal = context.suffixes().local().everHad(name);
       serials.takeOver(name, hadLocal ? serials.pastLocal(name, ceiling) : ceiling);
     }
-    // Names that come back to the zone which they left need no other.
+    // Names that come back to the zone which they left need no new zone.
     if (promise != null && !promise.isPartOfZoneAt(context.island())) {
       registry.tenures.await(name, promise);
     }
   }
 
-  /** A primary or a resolver speaks for its own zone. */
+  /**
+   * Whether the zone can be compared with the promise. A zone from a primary or a resolver cannot.
+   */
   private boolean isCheckable(@Nullable Zone zone, Papers.@Nullable Promise promise) {
     return zone != null
         && promise != null

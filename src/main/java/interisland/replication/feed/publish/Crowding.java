@@ -22,7 +22,7 @@ public final class Crowding {
   /** This many feeds can share a way before any is thinned. */
   private static final int UNTHINNED_FEEDS = 4;
 
-  /** One forwarder adds at most one part in so many of its staleness bound to a zone's age. */
+  /** A forwarder adds to a zone's age at most its staleness bound divided by this. */
   private static final int PARTS_OF_A_BOUND = 16;
 
   /**
@@ -41,7 +41,10 @@ public final class Crowding {
   private boolean counted;
   private long countedAt;
 
-  /** Puts off the next count, in proportion to the last. */
+  /**
+   * Counts down to the next count. It starts at the number of subscriptions, so that large counts
+   * are rarer.
+   */
   private long uncounted;
 
   public Crowding(Context context) {
@@ -81,8 +84,8 @@ public final class Crowding {
   }
 
   /**
-   * Whether all that a subscriber lacks is a heartbeat that can wait: for its turn, if it has no
-   * change, or for one that would arrive as soon, if it lists the same zones.
+   * Whether a subscriber lacks only a heartbeat that can wait. A heartbeat with no change can wait
+   * for its turn. One that lists the same zones can wait for a later one that would arrive as soon.
    */
   boolean canWait(Feed feed, FeedSubscriber subscriber) {
     long listSent = subscriber.state.listSent;
@@ -98,7 +101,8 @@ public final class Crowding {
   }
 
   /**
-   * Each subscriber gets a stream frame of its own, so many of them crowd a link as many feeds do.
+   * How crowded the way to a subscriber is. Each subscriber gets a stream frame of its own, so many
+   * of them crowd a link as many feeds do.
    */
   private int crowd(Feed feed, FeedSubscriber subscriber) {
     return Math.max(

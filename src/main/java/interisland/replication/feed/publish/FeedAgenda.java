@@ -41,7 +41,10 @@ public final class FeedAgenda {
     lacking.computeIfAbsent(island, _ -> new LinkedHashSet<>()).add(origin);
   }
 
-  /** The feeds for this turn. Whoever visits one says again who lacks it. */
+  /**
+   * Takes the feeds for this turn. On visiting one, the caller must note again which islands lack
+   * it.
+   */
   public Collection<Feed> take(NavigableMap<String, Feed> feeds, Predicate<String> hasRoom) {
     lacking.forEach(
         (island, origins) -> {

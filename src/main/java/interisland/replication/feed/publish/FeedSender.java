@@ -63,7 +63,7 @@ public final class FeedSender {
   private static final int SMALL_COPIES_BYTES = 96_000;
   private static final int MAX_SMALL_COPIES = 256;
 
-  /** Bounds the work of one command, which writes the message to each one's outbox. */
+  /** The most subscribers that share one command, which writes the message to each one's outbox. */
   private static final int MAX_ALIKE = 64;
 
   /**
@@ -74,8 +74,8 @@ public final class FeedSender {
   private static final long REST_MS = 250;
 
   /**
-   * What a fleet's rest gains for each command that a message needs, so that a stream of changes
-   * leaves the state loop time for the updates themselves.
+   * How much longer a fleet rests for each command that a message needs, so that a stream of
+   * changes leaves the state loop time for the updates themselves.
    */
   private static final long REST_A_COMMAND_MS = 24;
 
@@ -151,7 +151,10 @@ public final class FeedSender {
     pump(feed, feed.subscribers.values());
   }
 
-  /** In a fleet, the others wait for the next turn. Each commit would otherwise visit them all. */
+  /**
+   * Plans more after a commit. In a fleet it visits only the subscribers in {@code sent}, and the
+   * others wait for the next turn.
+   */
   private void pumpAfter(Feed feed, List<FeedSubscriber> sent) {
     pump(
         feed,
@@ -164,7 +167,7 @@ public final class FeedSender {
 
   private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
     if (feed.incoming.isUnderWay()) {
-      return; // the list is not that of any heartbeat
+      return; // a list that is partly taken matches no heartbeat
     }
     if (feed.own && context.suffixes().isSilent()) {
       return;
@@ -232,7 +235,10 @@ public final class FeedSender {
     return subscriber.pipeline.turnsPassedOver > 0 && subscriber.pipeline.turnsPassedOver-- > 0;
   }
 
-  /** Most of a fleet may be out of reach, and asking after each would take most of every turn. */
+  /**
+   * Whether the subscriber has room. If not, a fleet's own feed skips it for some turns: most sites
+   * may be out of reach, and checking each would take most of every turn.
+   */
   private static boolean hasRoom(Feed feed, Round round, FeedSubscriber subscriber) {
     boolean room = round.hasRoom(subscriber, SessionStream.QUICK);
     if (!room && feed.own) {
@@ -263,7 +269,7 @@ public final class FeedSender {
     long listSent = subscriber.pipeline.listSent(subscriber);
     boolean signed = feed.own || beat.signature().length > 0;
     if (state.epoch != feed.epoch()) {
-      // One signed list tells it of the new epoch. The rest waits for its operator.
+      // One signed list tells the subscriber of the new epoch. The rest waits for its operator.
       return signed && listSent == Cursor.NONE && (feed.own || state.epoch < feed.epoch())
           ? bulletin(feed, listSent)
           : null;
@@ -362,7 +368,7 @@ public final class FeedSender {
         continue;
       }
       if (spot.sent() < context.ledger().oldestSequence(zone.apex())) {
-        continue; // only a planned spot can be, and its message is set right when it commits
+        continue; // only a planned spot can be this old; its commit sets it right
       }
       Stretch stretch =
           read.computeIfAbsent(
@@ -440,8 +446,8 @@ public final class FeedSender {
   }
 
   /**
-   * A stretch that does not reach the head ends where another subscriber's has. Those that return
-   * at different serials thus share every segment after their first.
+   * A stretch that does not reach the head ends where another subscriber's has. Subscribers that
+   * return at different serials thus share every segment after their first.
    */
   private void endAtSeam(Zone zone, long id, List<Step> steps) {
     if (steps.getLast().sequence() == zone.head().sequence()) {

@@ -72,13 +72,13 @@ public final class Hiding {
     return old.matches(apex) != registry.get().isHidden(apex);
   }
 
-  /** What other islands may know of a zone has changed. */
+  /** Follows up a change in what other islands may know of a zone. */
   public void follow(Name apex) {
     publisher.replaced(registry.get().own(), apex);
     changed.accept(apex);
   }
 
-  /** A zone that is not here is hidden too, as a resolver may still know its names. */
+  /** Announces the change for zones that are not here, as a resolver may still know their names. */
   private void announceAbsent(Choice old) {
     List<ZonePattern> after = registry.get().settings.hidden;
     Stream<Name> named =
@@ -123,8 +123,8 @@ public final class Hiding {
   }
 
   /**
-   * Hides what a suffix's last island did, in place of the outdated patterns. Returns false, and
-   * does nothing, if that is too many.
+   * Hides the patterns of a suffix's last holder, in place of the outdated ones. Returns false, and
+   * does nothing, if there would be too many.
    */
   public boolean inherit(List<ZonePattern> patterns, Predicate<ZonePattern> outdated) {
     List<ZonePattern> before = registry.get().settings.hidden;
@@ -168,7 +168,8 @@ public final class Hiding {
   }
 
   /**
-   * Lets the resolver tell the names of any removed local zones among these, and says if any is.
+   * Lets the resolver tell the names of any removed local zones among these, and returns whether
+   * there were any.
    */
   public boolean publishRemovedLocal(List<Name> apexes) {
     LocalApexes local = context.suffixes().local();

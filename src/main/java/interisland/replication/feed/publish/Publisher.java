@@ -75,7 +75,7 @@ public final class Publisher {
     }
   }
 
-  /** The island may have gone back in time. */
+  /** Ends the present run, as the island may have gone back in time. */
   public void interrupted(Feed own) {
     stamper.interrupt(own);
   }
@@ -89,7 +89,7 @@ public final class Publisher {
     beat(own);
   }
 
-  /** Whether the list has a zone or a mark at the apex, or lacks one, against what is due. */
+  /** Whether the list is wrong in having, or in lacking, a zone or a mark at the apex. */
   boolean isMislisted(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
     return listing == null
@@ -139,7 +139,10 @@ public final class Publisher {
     }
   }
 
-  /** The list's numbers must name the ledger's histories before the leader next reads either. */
+  /**
+   * Makes a heartbeat if the entry replaced a zone, or began a run or an epoch. The list's numbers
+   * must name the ledger's histories before the leader next reads either.
+   */
   public void finishEntry(Feed own) {
     for (Name apex : unreleased) {
       Zone zone = context.zone(apex);

@@ -21,7 +21,7 @@ final class Round {
   private final List<FeedSubscriber> waiting;
   private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
 
-  /** {@code isAlone} says of an island that no other can share its way. */
+  /** {@code isAlone} tests whether no other island can share an island's way. */
   Round(Transport transport, List<FeedSubscriber> waiting, Predicate<String> isAlone) {
     this.isAlone = isAlone;
     this.transport = transport;

@@ -68,7 +68,7 @@ final class Stamper {
     return own.ownList.lastStamp();
   }
 
-  /** Begins a run now, unless this log entry has. */
+  /** Begins a run now, unless this log entry has already begun one. */
   void branch(Feed own) {
     interrupt(own);
     var _ = next(own);
@@ -105,8 +105,9 @@ final class Stamper {
   }
 
   /**
-   * A command may not draw at random. Two branches get one ID only if they begin a run after the
-   * same change, at the same place in the log and in the same millisecond.
+   * Makes a run's ID by hashing, as a command may not draw at random. Two branches get one ID only
+   * if they begin a run after the same change, at the same place in the log and in the same
+   * millisecond.
    */
   private int newId(Stamp last, long time) {
     ByteWriter seed = last.write(new ByteWriter()).u64(time).u64(context.replica().position());

@@ -77,8 +77,9 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
   }
 
   /**
-   * A version that is ahead was made later, so the list before it has the run that was shown. One
-   * that is level may be older, since a zone that is listed anew gets a new stamp.
+   * Compares a version with the one last shown. A version that is ahead was made later, so the list
+   * before it has the run that was shown. One at the same sequence may be older, since a zone that
+   * is listed anew gets a new stamp.
    */
   private static Proof weigh(Feed feed, Name apex, long ahead, Stamp stamp) {
     Stamp shown = feed.lineage(apex).changed();
@@ -125,7 +126,7 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
     }
   }
 
-  /** After a whole replica has moved on to a version that is no later than this stamp. */
+  /** Notes that a whole replica has moved on to a version that is no later than this stamp. */
   public void advanced(Feed feed, Listing listing, Stamp stamp) {
     Name apex = listing.apex();
     if (feed.forks.unproven().has(apex)) {
@@ -151,7 +152,7 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
       } else if (isForgotten(feed, apex)) {
         disprove(feed, apex);
       } else if (zone.soa() == null && feed.timeline.hasRunAfter(feed.heartbeat.version() - 1)) {
-        replicas.askAgain(zone); // its last reply may only have come ahead of that run
+        replicas.askAgain(zone); // its last reply may just have overtaken the new run
       }
     }
     // No list had these zones, so none can drop them.
@@ -216,7 +217,7 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
         && (changed.isStart() ? feed.incoming.doubtsStart() : !feed.timeline.covers(changed));
   }
 
-  /** Whether nothing speaks against such a replica but that its last change has no stamp. */
+  /** Whether {@link #hasOwnChanges} holds only because the replica's last change has no stamp. */
   static boolean onlyLacksStamp(Feed feed, Listing leaving) {
     return !feed.forks.hasNumber(leaving.id()) && feed.lineage(leaving.apex()).changed().isStart();
   }

@@ -173,7 +173,7 @@ public final class Claims {
       return false;
     }
     Feed feed = registry.feeds.get(deed.holder());
-    // No list without deeds speaks for a later generation, so only generation 0 needs this.
+    // A list without deeds speaks only for generation 0, so no later generation needs this.
     return deed.since() == 0 && (feed == null || feed.deeds.get() == null);
   }
 

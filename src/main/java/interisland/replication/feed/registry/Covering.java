@@ -58,11 +58,11 @@ public record Covering(Context context, Supplier<Registry> registry, Replicas re
       }
       replicas.remove(feed, apex);
       if (feed.wants(apex)) {
-        feed.endSession(); // only an opening can tell the upstream not to send it
+        feed.endSession(); // only an opening can tell the upstream not to send the zone
       }
     }
     context.suffixes().local().add(apex);
-    registry.get().claims.reassignSoon(); // ends the replies and repairs that were under way for it
+    registry.get().claims.reassignSoon(); // ends the replies and repairs under way for the replica
   }
 
   private static Refusal conflict(Name apex, String cause) {

@@ -212,9 +212,7 @@ public final class Heartbeats {
     return sorted;
   }
 
-  /**
-   * Whether a replica that leaves the list has anything that its origin did not know it gave up.
-   */
+  /** Whether a replica that leaves the list may hold anything that its origin has lost unawares. */
   private boolean isOnlyCopy(Feed feed, Listing leaving, boolean forgotten) {
     if (feed.forks.hasNumber(leaving.id())) {
       return !feed.refills.isOrdered(leaving.id());
@@ -226,8 +224,8 @@ public final class Heartbeats {
   }
 
   /**
-   * A whole zone that is listed anew is served as it is until its copy comes. Returns whether the
-   * apex is now free.
+   * Removes the replica of a listing that has ended, unless it has forked. A whole zone that is
+   * listed anew is served as it is until its copy comes. Returns whether the apex is now free.
    */
   private boolean remove(
       Feed feed, Sorted sorted, Listing old, @Nullable Listing successor, boolean newEpoch) {
@@ -257,7 +255,7 @@ public final class Heartbeats {
     added.forEach(listing -> replicas.place(feed, listing));
     moved.forEach(listing -> replicas.refresh(feed, listing));
     if (added.stream().anyMatch(feed::declines)) {
-      feed.endSession(); // only an opening can tell the upstream not to send it
+      feed.endSession(); // only an opening can tell the upstream not to send the zone
     }
   }
 

@@ -184,7 +184,9 @@ public final class Moves {
     return zone != null;
   }
 
-  /** Removes a ceded zone of which its holder has the very version. One from a primary stays. */
+  /**
+   * Removes a ceded zone once its new holder has that very version. A zone from a primary stays.
+   */
   public void received(String island, Control.Received receipt) {
     Name apex = receipt.apex();
     Zone zone = ceded.contains(apex) ? context.zone(apex) : null;
@@ -222,7 +224,8 @@ public final class Moves {
   }
 
   /**
-   * If the suffix has come back with a version that another island keeps, that has replaced ours.
+   * Whether another island is known to have the zone: its new holder lists it, or the suffix has
+   * come back with a version that another island keeps.
    */
   private boolean isSuperseded(Name apex) {
     if (isOurs(apex)) {

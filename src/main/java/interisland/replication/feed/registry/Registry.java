@@ -65,7 +65,10 @@ public final class Registry {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedSet<Name> chosenSerials = new TreeSet<>();
 
-    /** The islands that have said since then which serials they held. Null if there was none. */
+    /**
+     * The islands that have told us, since the last restore, which serials they held. Null if there
+     * was no restore.
+     */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public @Nullable SortedSet<String> serialsHeard;
 
@@ -289,7 +292,10 @@ public final class Registry {
     }
   }
 
-  /** Nobody would take a copy that a retired key sealed, so it is made again when one is owed. */
+  /**
+   * Notes the origin's keys. If one was retired, the kept copies are dropped, as nobody would
+   * accept their seals.
+   */
   private static void noteKeys(Feed feed, @Nullable Party origin) {
     List<String> keys = origin == null ? List.of() : origin.keys();
     if (feed.keys.isAnyRetired(keys)) {
@@ -317,7 +323,7 @@ public final class Registry {
     if (onlyWider) {
       feed.session.widen();
       if (feed.catalog.all().stream().anyMatch(feed::declines)) {
-        feed.endSession(); // only an opening can tell the upstream not to send it
+        feed.endSession(); // only an opening can tell the upstream not to send a zone
       }
     } else {
       // Messages on their way may carry zones that we are about to drop.

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Remnants(Context context, Replicas replicas) {
   private static final int FEW = 64;
 
-  /** After the replica of a zone that is no longer listed has been removed. */
+  /** Leaves a remnant if one is needed. Call it once a delisted zone's replica has been removed. */
   public void leave(Feed feed, Listing gone, boolean newEpoch) {
     Name apex = gone.apex();
     if (context.zone(apex) != null
@@ -47,7 +47,7 @@ public record Remnants(Context context, Replicas replicas) {
     return false;
   }
 
-  /** At the end of a log entry, removes those that are no longer needed, if they are few. */
+  /** At the end of a log entry, removes the remnants that are no longer needed, if they are few. */
   public void review(Feed feed) {
     List<Name> spent =
         feed.remnants.isEmpty() || feed.incoming.isUnderWay() ? List.of() : spent(feed);
@@ -57,7 +57,7 @@ public record Remnants(Context context, Replicas replicas) {
     }
   }
 
-  /** Removes a slice of many. */
+  /** Removes one slice of the spent remnants, when there are many. */
   public void clear(Feed feed) {
     if (!feed.incoming.isUnderWay()) {
       spent(feed).stream().limit(ToldList.ZONES_A_SLICE - FEW).forEach(apex -> remove(feed, apex));
@@ -76,7 +76,8 @@ public record Remnants(Context context, Replicas replicas) {
   }
 
   /**
-   * What must still come, or null. A partial replica asks for the names, and so is never behind.
+   * The zone above and the sequence that a remnant still waits for, or null. A partial replica
+   * above asks for the names, and so is never behind.
    */
   static @Nullable Heir awaited(Context context, Feed feed, Name apex, Heir known) {
     Listing above = null;

@@ -69,7 +69,10 @@ public final class Replicas {
     return stale;
   }
 
-  /** For a whole replica that has forked, or has yet to catch up with the origin's first word. */
+  /**
+   * Shows, as it is held, a whole replica that has forked or has yet to catch up with the origin's
+   * first word.
+   */
   private void showAsHeld(Feed feed, Name apex, long time) {
     Zone zone = requireNonNull(context.zone(apex));
     Listing listing = feed.catalog.get(apex);
@@ -151,7 +154,10 @@ public final class Replicas {
     }
   }
 
-  /** A restore by an earlier version listed a resolver's zone in the epoch that it then left. */
+  /**
+   * Whether the replica is of its listing's epoch. A resolver's zone may be of the feed's epoch
+   * instead, as a restore by an earlier version listed it in the epoch that it then left.
+   */
   private boolean isOfListedEpoch(Feed feed, Listing listing, Zone zone) {
     long epoch = zone.head().epoch();
     return epoch == listing.shape().epoch() || (!listing.shape().whole() && epoch == feed.epoch());

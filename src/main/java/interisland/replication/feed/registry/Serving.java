@@ -110,7 +110,10 @@ public final class Serving {
             : Cursor.Spot.at(position.sequence());
   }
 
-  /** A kept copy would be followed by the very transactions that a refill may be meant to pass. */
+  /**
+   * The spot from which a refill starts. At the origin it asks for a fresh copy, as a kept one
+   * would be followed by the very transactions that the refill may be meant to skip.
+   */
   private Cursor.Spot refill(Feed feed, Control.Position position) {
     Zone zone = feed.own ? feed.held(position.id()) : null;
     long head = zone == null ? 0 : zone.head().sequence();
@@ -148,8 +151,8 @@ public final class Serving {
   }
 
   /**
-   * What a subscriber and the islands behind it last confirmed. It stands until the new session
-   * says otherwise. Only what those behind it need is kept.
+   * Cursors that keep the history which a subscriber and the islands behind it last needed. They
+   * stand until the new session says otherwise.
    */
   private SortedMap<Long, Cursor> needs(@Nullable FeedSubscriber before, long epoch) {
     SortedMap<Long, Cursor> needs = new TreeMap<>();
@@ -215,7 +218,7 @@ public final class Serving {
       return false;
     }
     if (position.sequence() < context.ledger().oldestSequence(zone.apex())) {
-      return position.mode() == Control.Mode.FORKED; // it has found out by the timeline
+      return position.mode() == Control.Mode.FORKED; // the subscriber has found out by the timeline
     }
     if (feed.forks.hasNumber(position.id())) {
       return true;
@@ -363,7 +366,10 @@ public final class Serving {
             context.transport().echo(subscriber.island), send.beatAt().ageMs(context.replica()));
   }
 
-  /** Returns the trail so far, if this message is to give it. */
+  /**
+   * Adds a quick message to the trail. Returns the trail before it, if the message is to carry
+   * that.
+   */
   private @Nullable Integer extendTrail(
       FeedSubscriber subscriber, FeedCommand.Send send, int checksum) {
     int trail = subscriber.state.trail;

@@ -26,9 +26,9 @@ import java.util.function.Supplier;
  */
 public final class StandIns {
   /**
-   * A notice tells an island that history is kept for it, as if it had left a session. Its number
-   * is above this, where no session's is. Only a close with that number ends what is kept, since an
-   * earlier one may rest on the word of the hub that was lost.
+   * Notices are numbered above this, and sessions below. A notice tells an island that history is
+   * kept for it, as if it had left a session. Only a close with the notice's number frees that
+   * history, since an earlier close may rest on the word of the hub that was lost.
    */
   private static final long NOTICES = 1L << 60;
 
@@ -41,8 +41,9 @@ public final class StandIns {
   }
 
   /**
-   * The hub may have given a copy to an island that it had yet to report. So every island that a
-   * plan has put behind it is taken to need all the history that the hub did.
+   * Makes stand-ins for the islands behind a lost hub. The hub may have given a copy to an island
+   * that it had yet to report. So every island that a plan has put behind it is taken to need all
+   * the history that the hub did.
    */
   public void lost(Feed feed, FeedSubscriber hub) {
     SortedSet<String> behind = new TreeSet<>();
@@ -63,7 +64,10 @@ public final class StandIns {
     }
   }
 
-  /** The plan has changed. The islands that it takes away from a hub may not have heard of that. */
+  /**
+   * Remembers the islands that a new plan takes away from each hub, as they may not have heard of
+   * it.
+   */
   void replanned(Feed feed, FeedTopology before) {
     for (FeedSubscriber hub : feed.subscribers.values()) {
       SortedSet<String> left = before.behind(feed.origin, hub.island);
@@ -75,8 +79,9 @@ public final class StandIns {
   }
 
   /**
-   * Before a hub's report on a zone is replaced. If it names an island that has since been removed,
-   * that may have been a further hub, and the islands behind it may now be served by nobody.
+   * Call it before a hub's report on a zone is replaced. If the report names an island that has
+   * since been removed, that may have been a further hub, and the islands behind it may now be
+   * served by nobody.
    */
   void keepPastRemoved(Feed feed, FeedSubscriber hub, long id) {
     SortedMap<String, Long> reported = requireNonNull(hub.cursors.get(id)).confirmed();

@@ -30,7 +30,7 @@ public final class Tenures {
   /** A fleet has many deeds, so they have a row of their own, from the founding on. */
   private record Adopted(List<Deed> deeds) {}
 
-  /** All else that is stored. */
+  /** All that is stored, but for the deeds. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   public static final class State {
 
@@ -105,7 +105,7 @@ public final class Tenures {
     changed();
   }
 
-  /** Says whether the zone was awaited. */
+  /** Stops awaiting a zone, and returns whether it was awaited. */
   public boolean endWait(Name apex) {
     boolean awaited = state.awaited.remove(apex) != null;
     if (awaited) {
@@ -190,9 +190,9 @@ public final class Tenures {
   }
 
   /**
-   * Whether the name's suffix has changed hands or is about to, or is a site's that others may not
-   * know, and is not ours. An island that asks us for it then only knows less or more than we do,
-   * and must not be refused.
+   * Whether the name is not ours, and its suffix has changed hands, is about to, or belongs to a
+   * site that others may not know. An island that asks us for such a name only has an older or
+   * newer directory, and must not be refused.
    */
   public boolean isElsewhere(Name name) {
     String holder = deeds.holder(name);

@@ -40,7 +40,10 @@ public final class DueReports {
     row.reportedAt = now;
   }
 
-  /** Notes a request for a sealed copy that a subscriber needs. Returns false if one is open. */
+  /**
+   * Notes a request for a sealed copy that a subscriber needs. Returns false if a request is
+   * already open.
+   */
   public boolean askForCopy(long id) {
     return row.copiesAsked.add(id);
   }

@@ -78,7 +78,10 @@ public final class BulletinReceiver {
     return true;
   }
 
-  /** A short list that takes the place of a long one is as much work. */
+  /**
+   * Whether the message is a long list, or a short one that replaces a long one, which is as much
+   * work.
+   */
   private static boolean isLong(Feed feed, byte[] message) {
     FeedMessage.Bulletin.Extent extent = FeedMessage.Bulletin.extent(message);
     return extent != null
@@ -127,7 +130,7 @@ public final class BulletinReceiver {
     }
   }
 
-  /** Returns whether there is more to do. */
+  /** Checks the next slice, and returns whether there is more to do. */
   private boolean check(Feed feed, Intake intake, ToldList list) {
     requireFollows(feed, list.bulletin);
     long to = list.sliceEnd(feed.catalog, intake.from);
@@ -184,8 +187,8 @@ public final class BulletinReceiver {
   }
 
   /**
-   * The size of the list after a change, which must name no apex twice nor leave it too long at the
-   * last.
+   * The size of the list after a change. Throws if an apex is listed twice, or if the {@code last}
+   * change leaves the list too long.
    */
   private static long checkedSize(
       Feed feed, ToldList list, Catalog.Change change, long before, boolean last) {
@@ -253,7 +256,10 @@ public final class BulletinReceiver {
     feed.offer.reached(feed.epoch());
   }
 
-  /** Replies come straight from the origin, and may be of a life that a hub has not yet adopted. */
+  /**
+   * Whether any replica is of a later epoch. Replies come straight from the origin, so they may be
+   * of an epoch that a hub has not yet adopted.
+   */
   private boolean holdsLaterEpoch(Feed feed, long epoch) {
     return context.editor().snapshot().all().stream()
         .anyMatch(zone -> zone.info().origin().equals(feed.origin) && zone.head().epoch() > epoch);

@@ -14,7 +14,10 @@ import java.util.Set;
  * acknowledgements and not by the feed, which is just as quiet when the origin is out of reach.
  */
 final class Bypass {
-  /** Beyond the planned round trip: time for a restart, or for the links to find another relay. */
+  /**
+   * The least wait beyond the planned round trip: time for a restart, or for the links to find
+   * another relay.
+   */
   private static final long LEAST_PATIENCE_MS = 1_800_000;
 
   private static final long MOST_PATIENCE_MS = 6 * 3_600_000;
@@ -28,7 +31,7 @@ final class Bypass {
     gaps = new HubGaps(context.island());
   }
 
-  /** Depends only on replicated state and the time. */
+  /** Whether to bypass the hub. The answer depends only on replicated state and the time. */
   boolean isNeeded(Feed feed, String hub, long now) {
     if (hub.equals(feed.origin)) {
       return false;
@@ -38,7 +41,7 @@ final class Bypass {
         || (isDeaf(hub, now) && hasWayRound(feed.origin, hub, now, already));
   }
 
-  /** Holds until the hub acknowledges something. */
+  /** Whether the hub is long overdue with an acknowledgement. Any acknowledgement ends that. */
   private boolean isDeaf(String hub, long now) {
     long since =
         context.transport().unacknowledgedSince(hub, Transport.Channel.CONTROL).orElse(now);
@@ -51,7 +54,10 @@ final class Bypass {
     return Math.clamp(ROUND_TRIPS_OF_PATIENCE * roundTripMs, LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
   }
 
-  /** An island whose own links are all down stays, so that the cut costs it no new session. */
+  /**
+   * Whether the plan has a way to the origin and back that avoids the hub. An island whose own
+   * links are all down stays with the hub, so that the cut costs it no new session.
+   */
   private boolean hasWayRound(String origin, String hub, long now, boolean already) {
     Routes routes = context.directory().routes();
     String self = context.island();

@@ -149,7 +149,8 @@ final class CopyReceiver {
   }
 
   /**
-   * The parts are read one at a time. They stay in the store for as long as the result can be used.
+   * The job that builds a copy. It reads the parts one at a time, and they stay in the store for as
+   * long as its result can be used.
    */
   private Lookahead.Job<Ledger.Copy> building(
       Feed feed, FeedMessage.Part last, Copies.Parts before) {

@@ -54,7 +54,7 @@ public record Doubts(Context context, Registry registry, Replicas replicas) {
     context.send(island, new Control(context.island(), 0, answer));
   }
 
-  /** A replica that the origin does not know stays aside, now as a fork. */
+  /** Takes the origin's answer. A replica that it does not know stays aside, now as a fork. */
   public void hear(String origin, Control.Judged answer) {
     Feed feed = registry.find(origin);
     if (feed == null || feed.incoming.isUnderWay()) {

@@ -93,7 +93,10 @@ public final class FeedReceiver {
     }
   }
 
-  /** A forwarder that lacks our history sends a copy that we did not ask for. The origin has it. */
+  /**
+   * Whether the message brings a copy that we did not ask for. A forwarder sends one when it lacks
+   * our history, which the origin still has.
+   */
   private static boolean wouldSkipSerials(Feed feed, FeedMessage message) {
     Stream<Long> copied =
         switch (message) {
@@ -112,7 +115,9 @@ public final class FeedReceiver {
     return copied.anyMatch(id -> feed.held(id) != null && !feed.refills.isOrdered(id));
   }
 
-  /** A bulk message is about one zone, whose removal may overtake it. */
+  /**
+   * Whether a bulk message is about a zone that has left the list, as a removal may overtake it.
+   */
   private static boolean isForDelistedZone(Feed feed, FeedMessage message) {
     Stream<Long> ids =
         switch (message) {
@@ -128,7 +133,10 @@ public final class FeedReceiver {
     return ids.anyMatch(id -> feed.catalog.get(id) == null);
   }
 
-  /** A piece is unsigned. Nothing shows it until the last step's seal has been checked. */
+  /**
+   * Takes a piece of a large transaction. A piece is unsigned. Nothing shows it until the last
+   * step's seal has been checked.
+   */
   private void piece(Feed feed, FeedMessage.Piece piece) {
     ScriptReader encoded = feed.lessons.open(piece.encoded());
     Zone zone = feed.held(piece.id());

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * an island with the zone's history can. It runs only while a command is applied.
  */
 public record FetchedHeads(Context context, Replicas replicas) {
-  /** Follows an opening or a widening. A hub may lack the history, so the origin is asked too. */
+  /**
+   * Sends the heads to be compared, after an opening or a widening. A hub may lack the history, so
+   * the origin is asked too.
+   */
   static void tell(Context context, Feed feed, String upstream) {
     if (feed.offer.adoptedEpoch() > feed.epoch()) {
       return;
@@ -39,7 +42,9 @@ public record FetchedHeads(Context context, Replicas replicas) {
             });
   }
 
-  /** Null unless the zone is a partial replica with names, and is wanted whole. */
+  /**
+   * The zone's position if it is a partial replica with names and is wanted whole, or else null.
+   */
   private static Control.@Nullable Position fetched(Context context, Feed feed, Listing listing) {
     Zone zone =
         listing.shape().whole() && feed.takes(listing.apex()) ? context.zone(listing.apex()) : null;
@@ -88,7 +93,10 @@ public record FetchedHeads(Context context, Replicas replicas) {
         : !head.equals(position(head.id(), context.ledger().headAt(zone.apex(), head.sequence())));
   }
 
-  /** A replica that has moved on since was compared by the replies that moved it. */
+  /**
+   * Marks the replicas that have diverged as forked. One that has moved on since is skipped, as the
+   * replies that moved it compared it.
+   */
   public void diverged(Feed feed, String from, Control.Diverged answer) {
     if (feed.own || !(from.equals(feed.origin) || feed.session.isWith(from))) {
       return;

@@ -56,7 +56,10 @@ public record ForgottenZones(Context context, Registry registry, Replicas replic
     }
   }
 
-  /** A whole replica may be the only copy of its changes, so it is kept until an adoption. */
+  /**
+   * Drops the replicas of zones that the origin hides. A whole one may be the only copy of its
+   * changes, so it is only withheld until an adoption.
+   */
   public void withdraw(String origin, List<ZonePattern> apexes) {
     Feed feed = registry.find(origin);
     for (ZonePattern pattern : apexes) {

@@ -36,8 +36,9 @@ public final class Handover {
   }
 
   /**
-   * The plan's hub keeps its session while it is out of reach. A close would get there just before
-   * we return, and make it drop the zones that it holds for us.
+   * The islands whose former sessions may end. The plan's hub keeps its session while it is out of
+   * reach. A close would get there just before we return, and make it drop the zones that it holds
+   * for us.
    */
   private List<String> toClose(Feed feed) {
     return feed.formerSessions.islands().stream()
@@ -48,7 +49,10 @@ public final class Handover {
         .toList();
   }
 
-  /** Only after every zone has been reported. */
+  /**
+   * Asks the upstream whether the origin keeps our history. Call it only after every zone has been
+   * reported.
+   */
   void ask(Feed feed, String upstream) {
     Map<String, Long> askers = new TreeMap<>();
     feed.subscribers.values().stream()

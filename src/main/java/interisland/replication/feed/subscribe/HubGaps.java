@@ -14,12 +14,12 @@ import java.util.stream.LongStream;
 final class HubGaps {
   private static final long HOUR_MS = 3_600_000;
 
-  /** A hub that is this late is left, unless it is about as late again in the next two days. */
+  /** A hub that is this late is bypassed, unless it is about as late again in the next two days. */
   private static final long LATE_MS = 6 * HOUR_MS;
 
   private static final int HOURS_AHEAD = 48;
 
-  /** A hub that is this late is left in any case. */
+  /** A hub that is this late is bypassed in any case. */
   private static final long FAR_TOO_LATE_MS = 24 * HOUR_MS;
 
   private record Question(Routes routes, String origin, String hub, boolean left) {}
@@ -38,9 +38,11 @@ final class HubGaps {
   }
 
   /**
-   * Depends only on its arguments.
+   * Whether the plan makes the hub so late that it is bypassed. The answer depends only on the
+   * arguments.
    *
-   * @param left whether the hub has been left. It then stays so until it is at most an hour late.
+   * @param left whether the hub is bypassed already. It then stays so until it is at most an hour
+   *     late.
    */
   boolean isAway(Routes routes, String origin, String hub, long now, boolean left) {
     long hour = hourOf(now);

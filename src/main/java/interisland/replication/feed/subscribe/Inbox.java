@@ -167,7 +167,7 @@ public final class Inbox {
     }
   }
 
-  /** The first message of a lane's first parked message, if that can be applied now. */
+  /** The first envelope of a lane's first parked message, if that message can be applied now. */
   private @Nullable FeedEnvelope ready(Feed feed, SessionStream lane) {
     FeedEnvelope first = firstParked(feed, lane);
     return first != null && !feed.incoming.isUnderWay() && isDue(feed, lane, first) ? first : null;
@@ -180,7 +180,7 @@ public final class Inbox {
     return FeedEnvelope.decode(parked(feed, lane, feed.lanes.applied(lane)));
   }
 
-  /** Joins the lane's first parked message, and gives the number of its messages. */
+  /** Joins the lane's first parked message, and returns how many envelopes it came in. */
   private int gather(Feed feed, SessionStream lane, ByteWriter message) {
     long first = feed.lanes.applied(lane);
     for (int messages = 1; ; messages++) {
@@ -192,13 +192,13 @@ public final class Inbox {
     }
   }
 
-  /** The end of a large copy. */
+  /** Whether the message is slow to apply, as the end of a large copy is. */
   private static boolean isHeavy(SessionStream lane, FeedEnvelope first) {
     byte[] body = first.body();
     return lane == SessionStream.BULK && body.length > 0 && body[0] == FeedMessage.COPIES;
   }
 
-  /** A heartbeat that comes undated is as old as any. */
+  /** Notes the earliest time at which a heartbeat can have been made, or 0 if it comes undated. */
   private void date(Feed feed, FeedEnvelope envelope) {
     FeedEnvelope.Dating dating = envelope.dating();
     feed.heartbeat.dateIncoming(
@@ -236,7 +236,10 @@ public final class Inbox {
     }
   }
 
-  /** The reason is replicated, and only our own words are sure to be the same on every node. */
+  /**
+   * Words a failure. The text is replicated, and only our own messages are sure to be the same on
+   * every node.
+   */
   private String reason(Feed feed, RuntimeException e) {
     boolean ours =
         (e instanceof MalformedException || e instanceof Refusal) && e.getCause() == null;
@@ -261,7 +264,7 @@ public final class Inbox {
     return zones.filter(id -> feed.held(id) != null).toList();
   }
 
-  /** Later messages build on the one that failed, so only a new session can go on. */
+  /** Gives up the session, since later messages build on the one that failed. */
   public static void reject(Feed feed, String reason) {
     feed.session.noteRejection(
         "a message from " + feed.session.upstream() + " was rejected, because " + reason);

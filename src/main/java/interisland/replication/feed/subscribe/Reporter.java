@@ -105,7 +105,10 @@ public final class Reporter {
                 * context.transport().routes().heartbeatPauseMs(upstream, context.island(), now, 1);
   }
 
-  /** Acknowledgements only free history, so while messages keep coming they are few. */
+  /**
+   * Whether acknowledgements have waited long enough. They only free history, so they are sent
+   * seldom while messages keep coming.
+   */
   private boolean hasGathered(Feed feed) {
     return context.since(Math.max(feed.session.heardAt(), feed.reports.lastSentAt()))
             >= context.atLeast(REPORT_PAUSE_MS, REPORT_PAUSE_REAL_MS)
@@ -193,7 +196,10 @@ public final class Reporter {
     return new Control.Acknowledge(zones);
   }
 
-  /** The least sequence of a sealed copy that a subscriber needs and we lack, once; or NONE. */
+  /**
+   * The least sequence of a sealed copy that a subscriber needs and we lack. NONE if there is no
+   * such copy, or it has been asked for already.
+   */
   private long copyToAskFor(Feed feed, Zone zone, long id) {
     long least = Cursor.NONE;
     for (FeedSubscriber subscriber : feed.served()) {

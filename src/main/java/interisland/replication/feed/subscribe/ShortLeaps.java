@@ -41,7 +41,10 @@ public final class ShortLeaps {
     }
   }
 
-  /** Each island is believed once in an epoch, and never against the operator's own serial. */
+  /**
+   * Takes an island's report of the serials that it holds. Each island is believed once in an
+   * epoch, and never against the operator's own serial.
+   */
   public static void hear(Context context, Registry registry, String island, Control.Shown shown) {
     Registry.Settings settings = registry.settings;
     if (settings.serialsHeard == null

@@ -88,7 +88,7 @@ public final class Catalog {
         || isReshapedAfter(version);
   }
 
-  /** Whether a zone has been added, removed or given another shape since then. */
+  /** Whether a zone has been added, removed or given another shape since that version. */
   public boolean isReshapedAfter(long version) {
     return reshapedAt > version
         || (!delisted.rows().isEmpty() && !delistedAfter(version).isEmpty());
@@ -118,7 +118,7 @@ public final class Catalog {
     }
   }
 
-  /** The root hash that the list would have. */
+  /** The root hash that the list would have after the change. */
   public byte[] rootAfter(Change change) {
     return root(bucketsAfter(change));
   }
@@ -151,7 +151,10 @@ public final class Catalog {
     delisted.flush();
   }
 
-  /** The hashes that the root is made of, as they would be. Each covers a run of zone numbers. */
+  /**
+   * The hashes that the root is made of, as they would be after the change. Each covers a run of
+   * zone numbers.
+   */
   public SortedMap<Long, byte[]> bucketsAfter(Change change) {
     return bucketsAfter(buckets, change);
   }

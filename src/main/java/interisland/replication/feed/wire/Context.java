@@ -46,7 +46,7 @@ public record Context(
     return Math.max(missionMs, replica.clock().during(realMs));
   }
 
-  /** Mission time since then. A clock that was set back counts as time gone by. */
+  /** Mission time since {@code time}. A clock that was set back counts as time gone by. */
   public long since(long time) {
     return Math.abs(replica.clock().now() - time);
   }

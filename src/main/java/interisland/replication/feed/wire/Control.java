@@ -38,7 +38,6 @@ public record Control(String origin, long session, Body body) {
   private static final int DOUBTED = 32;
   private static final int JUDGED = 33;
 
-  /** What is said. */
   public sealed interface Body {}
 
   /**
@@ -66,7 +65,9 @@ public record Control(String origin, long session, Body body) {
   /** Asks whether these heads of partial replicas are of the receiver's history of that epoch. */
   public record Compare(long epoch, List<Position> heads) implements Body {}
 
-  /** In no session: these of them are not. */
+  /**
+   * The answer to a {@link Compare}, in no session: the heads that are not of the sender's history.
+   */
   public record Diverged(List<Position> heads) implements Body {}
 
   /** A parked message waits until this many messages of the lane have come. */
@@ -82,7 +83,7 @@ public record Control(String origin, long session, Body body) {
   /** Asks whether the origin keeps the history after all that this session has reported. */
   public record Ask() implements Body {}
 
-  /** From the upstream: it does. */
+  /** The upstream's answer to an {@link Ask}: the origin keeps the history. */
   public record Kept() implements Body {}
 
   /** From the upstream: these zones' positions are not in its history. */
@@ -94,7 +95,8 @@ public record Control(String origin, long session, Body body) {
   /**
    * From a zone's new origin to the island that keeps it, in no session: it has this version.
    *
-   * @param since that of its deed, so that a late receipt does not count for a later move
+   * @param since the generation since which the new origin has held the suffix, so that a late
+   *     receipt does not count for a later move
    */
   public record Received(Name apex, long since, byte[] digest) implements Body {}
 
@@ -107,7 +109,7 @@ public record Control(String origin, long session, Body body) {
   /** To an origin, in no session: asks whether it knew these versions, which have no stamps. */
   public record Doubted(List<Version> versions) implements Body {}
 
-  /** From the origin, in no session: the answer. */
+  /** From the origin, in no session: the answer to a {@link Doubted}. */
   public record Judged(List<Version> known, List<Version> unknown) implements Body {}
 
   /**
@@ -142,13 +144,10 @@ public record Control(String origin, long session, Body body) {
   /** A message of a kind that this version does not know. */
   public record Other() implements Body {}
 
-  /**
-   * What a subscriber wants of a zone. An upstream takes a mode that it does not know for the
-   * first.
-   */
+  /** What a subscriber wants of a zone. An upstream treats an unknown mode as {@link #FOLLOW}. */
   public enum Mode {
     FOLLOW(0),
-    /** A full copy, though it has a position. */
+    /** A full copy, though the subscriber has a position. */
     REFILL(1),
     /** Transactions in segments of their own, so that a failure shows which zone is at fault. */
     APART(2),

@@ -26,9 +26,9 @@ public record Cursor(
   public static final long NONE = -1;
 
   /**
-   * This follows the name of an island that has confirmed nothing of a zone yet. Its sequence is
-   * then the one after which it needs the history. A hub also names itself so, beside its own
-   * sequence, for the copy that it keeps for new subscribers.
+   * In {@link #confirmed}, this follows the name of an island that has confirmed nothing of a zone
+   * yet. Its sequence is then the one after which it needs the history. A hub also names itself so,
+   * beside its own sequence, for the copy that it keeps for new subscribers.
    */
   public static final String UNCONFIRMED = "?";
 
@@ -116,12 +116,12 @@ public record Cursor(
         .min();
   }
 
-  /** The sequence after which its backlog begins. */
+  /** The sequence after which the subscriber's backlog begins. */
   public long behindFrom() {
     return leastConfirmed().orElse(needsAfter);
   }
 
-  /** An acknowledgement of more than was sent releases no more than was sent. */
+  /** The sequence from which history is kept. An acknowledgement releases no more than was sent. */
   public long keptFrom() {
     return spot.sent() == NONE ? needsAfter : Math.min(needsAfter, spot.sent());
   }

@@ -7,7 +7,8 @@ import interisland.dtn.stream.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message that carries a message, or a piece of a long one, on one of a session's two lanes.
+ * A stream message that carries a feed message, or a piece of a long one, on one of a session's two
+ * lanes.
  *
  * @param after how many messages of the other lane must be applied before this one
  * @param more whether the message goes on in the lane's next message

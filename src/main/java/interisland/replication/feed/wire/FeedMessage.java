@@ -97,7 +97,7 @@ public sealed interface FeedMessage {
     /** What can be told of a bulletin without unpacking it. */
     public record Extent(boolean complete, int tableBytes) {}
 
-    /** Null for a message of another kind. */
+    /** The extent of an encoded bulletin, or null for a message of another kind. */
     public static @Nullable Extent extent(byte[] message) {
       ByteReader in = new ByteReader(message);
       if (in.u8() != BULLETIN) {

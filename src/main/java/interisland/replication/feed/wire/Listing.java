@@ -13,10 +13,13 @@ import interisland.zone.ZoneInfo;
  * @param confirmedAt when the zone's primary last confirmed it, or {@link ZoneInfo#WITH_ORIGIN}
  */
 public record Listing(long id, Shape shape, long sequence, long confirmedAt) {
-  /** No zone gets this far. */
+  /** The sequence of a {@linkplain #markAt mark}. No zone gets this far. */
   private static final long MOVED = 1L << 62;
 
-  /** A shorter bound would go on hurrying heartbeats for a zone that has gone. */
+  /**
+   * A mark's staleness bound. A shorter one would go on hurrying heartbeats for a zone that has
+   * gone.
+   */
   private static final long MARKS_LEAST_BOUND_MS = 3_600_000;
 
   /**

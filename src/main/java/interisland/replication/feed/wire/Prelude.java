@@ -29,8 +29,8 @@ public record Prelude(List<Addition> additions) {
   }
 
   /**
-   * The first zone number that the two do not share, as far as both reach. If they differ from the
-   * first that both know, they may have parted anywhere before.
+   * The first zone number that the two preludes do not share, as far as both reach. If they differ
+   * at the first number that both know, they may have parted anywhere before, so the result is 0.
    */
   public long partsAtZone(Prelude other) {
     if (additions.isEmpty() || other.additions.isEmpty()) {

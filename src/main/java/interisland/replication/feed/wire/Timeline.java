@@ -86,16 +86,18 @@ public final class Timeline {
     }
   }
 
-  /** The version is the feed's, when the run came here. */
+  /** A run, and the feed's version when the run came here. */
   private record Row(Run run, long version) {}
 
   /**
+   * The timeline's end, and how far it has been heard.
+   *
    * @param heard no change of this branch up to this position is missing
    * @param version the feed's, when the runs or the end last changed
    */
   private record Tip(End end, long heard, long version) {}
 
-  /** Before any list has given an end, no zone is known to be forgotten. */
+  /** The tip before any list has given an end. By it, no zone is forgotten. */
   private static final Tip UNTOLD = new Tip(new End(0, Catalog.MAX_NUMBER), 0, 0);
 
   private final Store store;

@@ -37,8 +37,8 @@ final class AskingAgain {
   }
 
   /**
-   * For outstanding names, the prefix and the start are instead two places in their log: its end
-   * and the next.
+   * A range of keys to go through. For outstanding names, {@code prefix} is instead the end of
+   * their log, and {@code from} the next place in it.
    */
   private record Review(Scope scope, byte[] prefix, byte[] from) {
     boolean isOfHeldNames() {
@@ -90,7 +90,10 @@ final class AskingAgain {
     return !origin.reviews.isEmpty() && !first(origin).isOfHeldNames();
   }
 
-  /** Held names are queued no faster than they leave, as each then counts twice to the limit. */
+  /**
+   * Whether to queue more names. Held names are queued no faster than they leave, as a queued one
+   * counts twice towards the limit.
+   */
   boolean isDue(Origin origin) {
     return holdsUpRequests(origin)
         || (!origin.reviews.isEmpty()
@@ -112,7 +115,10 @@ final class AskingAgain {
     }
   }
 
-  /** No request leaves meanwhile, so no name changes its place. Returns where to go on, or null. */
+  /**
+   * Queues a slice of the outstanding names, and returns where to go on, or null. No request leaves
+   * meanwhile, so no name changes its place.
+   */
   private static byte @Nullable [] askForOutstanding(Origin origin, Review review) {
     List<Outstanding.Listed> names =
         origin.outstanding.read(

@@ -13,7 +13,10 @@ public record AwaitedName(Name name, long sentAt) {
   /** A page, and where the next starts, or 0 after the last. */
   public record Some(List<AwaitedName> names, long next) {}
 
-  /** Reads an origin's, if it was ever asked, on the state loop. */
+  /**
+   * Reads a page of the names awaited from an origin, which is null if it was never asked. The
+   * state loop calls.
+   */
   public static Some read(@Nullable Origin origin, long from, int limit) {
     List<Outstanding.Listed> page =
         origin == null ? List.of() : origin.outstanding.read(from, Long.MAX_VALUE, limit);

@@ -46,7 +46,7 @@ public final class Expectations {
   }
 
   /**
-   * Any thread may call.
+   * When a name will come from this island. Any thread may call.
    *
    * @param origin null if the island was never asked
    * @param number the name's in its level of the backlog, or negative if it is still to enter

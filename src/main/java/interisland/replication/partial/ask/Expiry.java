@@ -22,7 +22,10 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   /** Reports of use are dropped while this many requests wait for the link. */
   private static final int MAX_QUEUE_FOR_REPORTS = 20_000;
 
-  /** No use takes back an operator's order. */
+  /**
+   * Starts to let go of a name. If an operator has {@code ordered} that, no later use takes it
+   * back.
+   */
   public void letGo(Holding holding, boolean ordered) {
     HeldName held = holding.held();
     Origin origin = origins.apply(holding.origin());
@@ -37,8 +40,8 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   }
 
   /**
-   * No reply is taken from an origin that has lost the zone, and a name whose subscription ended
-   * while its zone was whole gets none.
+   * Whether a reply will come to drop the name. None is taken from an origin that has lost the
+   * zone, and none comes for a name whose subscription ended while its zone was whole.
    */
   private boolean isFetched(Origin origin, HeldName held) {
     Zones zones = replica.zones().snapshot();

@@ -17,7 +17,7 @@ final class Forecast {
   private static final double OVERHEAD = 1.4;
 
   /**
-   * The names before one.
+   * The names that are queued ahead of a given one.
    *
    * @param since the mission time before which none of them was requested
    */

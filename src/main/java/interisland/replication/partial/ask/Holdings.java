@@ -31,13 +31,13 @@ public final class Holdings {
   /** How far a name's {@link Expiry} has got. The order is part of the disk format. */
   enum Stage {
     HELD,
-    /** A request to forget it is queued. */
+    /** A request to forget the name is queued. */
     IDLE,
     /** The request to forget the name has left. */
     TOLD,
-    /** The name has been used since, so no such request may leave. */
+    /** The name has been used since, so no request to forget it may leave. */
     RECALLED,
-    /** An operator has dropped it, which neither idleness nor a use changes. */
+    /** An operator has dropped the name, which neither idleness nor a use changes. */
     ORDERED;
 
     boolean isLeaving() {
@@ -134,7 +134,7 @@ public final class Holdings {
     }
   }
 
-  /** Removes the rows of a zone, which are this many. */
+  /** Removes all the rows of a zone, given how many there are. */
   public void removeAll(Name apex, long rows) {
     if (rows > 0) {
       store.deletePrefix(prefix(apex));

@@ -30,7 +30,10 @@ record LateReader(
     return sealedZone(origin) != null || due(origin) != null;
   }
 
-  /** A zone whose verdicts have waited for its seal. They go in before it is told of again. */
+  /**
+   * A zone that is now sealed, and whose late verdicts waited for that. They go in before any later
+   * reply about the zone.
+   */
   @Nullable Name sealedZone(Origin origin) {
     return origin.lateByZone.apexes().stream()
         .filter(apex -> origin.ended.isEmpty() && origin.staged(apex).isEmpty())

@@ -28,9 +28,9 @@ public final class Misses {
   }
 
   /**
-   * What a verdict that has taken effect in this zone is to the name's tickets. It confirms nothing
-   * while another zone denies the name here, since that zone has yet to hear of a new cut or of its
-   * own end. Nor does an apex's own zone confirm that another origin has no cut for it.
+   * What a verdict that has taken effect in this zone means for the name's tickets. It confirms
+   * nothing while another zone denies the name here, since that zone has yet to hear of a new cut
+   * or of its own end. Nor does an apex's own zone confirm that another origin has no cut for it.
    */
   static Arrival arrival(StateContext replica, Name apex, Name name) {
     Zones zones = replica.zones().snapshot();
@@ -43,7 +43,7 @@ public final class Misses {
     return other != null && other.kind() == Verdict.Kind.ABSENT ? Arrival.OTHER : Arrival.REPLY;
   }
 
-  /** The name is here, and shows as soon as its zone has caught up. */
+  /** Whether the name is here, and will show as soon as its zone has caught up. */
   public static boolean isWithheld(@Nullable Zone zone, Name name) {
     return zone != null
         && zone.info().withheld()
@@ -51,8 +51,9 @@ public final class Misses {
   }
 
   /**
-   * A restore cannot ask about the history of a replica that has no check, such as a resolver's.
-   * Its origin says nothing of it if all its names have gone to other zones, so a miss must ask.
+   * Whether a withheld replica may never get a seal, so that a miss must ask. A restore cannot ask
+   * about the history of a replica with no check, such as a resolver's, and its origin says nothing
+   * of it if all its names have gone to other zones.
    */
   private static boolean mayNeverBeSealed(Zone zone) {
     return zone.soa() != null && !zone.info().barred() && ReplySection.check(zone.head()) == 0;
@@ -79,7 +80,10 @@ public final class Misses {
         : parent;
   }
 
-  /** A refusal ends all of a name's tickets, so no name is awaited from two zones at once. */
+  /**
+   * Whether an apex needs nothing more from its own zone. A refusal ends all of a name's tickets,
+   * so no name is awaited from two zones at once.
+   */
   private static boolean isSettled(Zones zones, Name apex) {
     Zone zone = zones.get(apex);
     return zone == null ? !zones.isUnlisted(apex.wire(), 0, apex.length()) : shows(zone, apex);
@@ -89,7 +93,7 @@ public final class Misses {
     return !zone.info().withheld() && zone.verdict(name) != null;
   }
 
-  /** The name's zone is between two origins, so there is nobody to ask yet. */
+  /** Whether the name's zone is between two origins, so that there is nobody to ask yet. */
   public static boolean isAwaited(Zones zones, Name anchor) {
     Claim claim = zones.claim(anchor);
     Zone zone = zones.enclosing(anchor);

@@ -37,7 +37,7 @@ public final class NameCount {
     }
   }
 
-  /** Goes by the stored count alone. */
+  /** Drops the unsaved changes, so that only the stored count is left. */
   void reload() {
     changed = false;
     unsaved = 0;

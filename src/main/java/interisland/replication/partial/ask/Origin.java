@@ -148,7 +148,7 @@ public final class Origin {
     queue(name, again);
   }
 
-  /** Null unless the name is outstanding. */
+  /** The name's request, or null unless the name is outstanding. */
   @Nullable Wanted wanted(Name name) {
     return outstanding.get(name);
   }
@@ -179,7 +179,8 @@ public final class Origin {
   }
 
   /**
-   * Notes that a zone's answer has taken effect, and returns what that is to the name's tickets.
+   * Notes that a zone's answer has taken effect, and returns what that means for the name's
+   * tickets.
    */
   Arrival answered(Name apex, Name name) {
     Wanted wanted = wanted(name);
@@ -221,7 +222,7 @@ public final class Origin {
     }
   }
 
-  /** Takes queued requests for one message . */
+  /** Takes queued requests for one message. */
   byte[] writeMessage(int maxBytes, Expiry expiry) {
     List<NameRequest> requests = new ArrayList<>();
     int bytes = 0;
@@ -286,7 +287,10 @@ public final class Origin {
     return new Wanted(0, turn, 1, backlog.enter(turn.level(), name.length(), replica.time()));
   }
 
-  /** A name keeps its place until it is requested, so noting that here spares a search. */
+  /**
+   * Queues a request with the name's place in the log. The name keeps that place until it is
+   * requested, so this spares a search.
+   */
   private void queue(Name name, Wanted wanted) {
     unsent.add(
         NameRequest.of(NameRequest.Kind.ASK, name, wanted.shared()), outstanding.placeOf(name));

@@ -52,7 +52,7 @@ public final class Outstanding {
     log = new IndexedLog(store, PartialTable.OUTSTANDING.key(origin).toBytes());
   }
 
-  /** Null unless the name is outstanding. */
+  /** The name's request, or null unless the name is outstanding. */
   synchronized Origin.@Nullable Wanted get(Name name) {
     Kept kept = find(name, key(name), store::probe);
     return kept == null ? null : kept.wanted;
@@ -81,7 +81,7 @@ public final class Outstanding {
     return requireNonNull(find(name, key(name), store::probe)).place;
   }
 
-  /** Null unless a name that once had this place still has it. */
+  /** The request of a name that once had this place, or null if the name has left it. */
   synchronized Origin.@Nullable Wanted getAt(Name name, long place) {
     byte[] record = log.get(place);
     if (record == null) {

@@ -11,7 +11,7 @@ final class RecentRequests {
   private static final int MAX_SLOTS = 1 << 18;
   private static final int WAYS = 4;
 
-  // A slot's words, after two of the key. The first is 0 in a free slot.
+  // The words of a slot that follow the key's two. The key's first word is 0 in a free slot.
   private static final int PLACE = 2;
   private static final int SENT_AT = 3;
   private static final int NUMBER = 4;

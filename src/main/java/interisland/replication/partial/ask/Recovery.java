@@ -184,7 +184,7 @@ final class Recovery {
       return true;
     }
     if (behind) {
-      // A finding does not say what it answers, and the last may have been for an earlier head.
+      // A finding does not say which head it is for, and the last may have been for an earlier one.
       compareKeptHead(origin, apex);
     } else {
       repairs.caughtUp(origin, apex);
@@ -222,7 +222,7 @@ final class Recovery {
     again.begin(origin, Scope.DOUBTED, apex);
   }
 
-  /** The feeds empty a partial replica when its zone starts a new history. */
+  /** Has a partial replica sent afresh. The feeds empty one when its zone starts a new history. */
   void refill(Origin origin, Name apex) {
     if (!repairs.has(origin, apex) || repairs.doubt(origin, apex) != null) {
       repairs.begin(origin, apex, false);

@@ -46,7 +46,10 @@ final class Repairs {
     store = replica.store();
   }
 
-  /** {@code wrong} is false where the zone is known to lack names, which is no fault. */
+  /**
+   * Asks for a zone afresh. {@code wrong} is false if the zone is only known to lack names, which
+   * is no fault.
+   */
   void begin(Origin origin, Name apex, boolean wrong) {
     store.put(key(origin, apex), wrong ? WRONG : QUIETLY);
     origin.unsent.add(NameRequest.of(NameRequest.Kind.RESEND, apex, Turn.URGENT));

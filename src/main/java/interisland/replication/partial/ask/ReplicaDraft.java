@@ -34,7 +34,10 @@ final class ReplicaDraft {
   private boolean fresh;
   private long digest;
 
-  /** The digest is that of the names held now. The zone, if it is here, must be partial. */
+  /**
+   * {@code heldDigest} is the digest of the names held now. The zone, if it is here, must be
+   * partial.
+   */
   ReplicaDraft(ZoneEditor editor, Name apex, long heldDigest, boolean oneSection) {
     this.editor = editor;
     this.apex = apex;

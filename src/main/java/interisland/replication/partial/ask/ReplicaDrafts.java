@@ -58,7 +58,10 @@ final class ReplicaDrafts {
     return !isDrafted(origin, apex) || (run != null && run.sections >= origin.staged(apex).size());
   }
 
-  /** A replica that has names and no SOA cannot be revised, so its draft is made at the seal. */
+  /**
+   * Whether the zone's draft is built as sections arrive. A replica that has names and no SOA
+   * cannot be revised, so its draft is made at the seal.
+   */
   private boolean isDrafted(Origin origin, Name apex) {
     Zone zone = replica.zones().snapshot().get(apex);
     return zone == null
@@ -95,7 +98,7 @@ final class ReplicaDrafts {
     drafts.remove(apex);
   }
 
-  /** Leaves a draft that is made of another origin's sections. */
+  /** Removes the zone's draft, unless it is made of another origin's sections. */
   void remove(Origin origin, Name apex) {
     drafts.computeIfPresent(apex, (_, run) -> run.origin.equals(origin.island) ? null : run);
   }

@@ -111,7 +111,8 @@ final class ReplyReader {
   private void noteSize(Origin origin, List<ReplySection> sections, byte[] message) {
     List<Item> items = sections.stream().flatMap(section -> section.items().stream()).toList();
     long asked = items.stream().filter(Item::asked).count();
-    // A few names say more of a reply's head than of theirs, and changes nothing of either.
+    // Only a reply with many answers shows their size. Its header or its changes would skew the
+    // others.
     if (asked > Math.max(FEW_ITEMS, items.size() / 4)) {
       origin.backlog.replied((int) asked, message.length);
     }
@@ -132,7 +133,7 @@ final class ReplyReader {
   void release(Origin origin) {
     long work = noteMore(origin, 0);
     late.release(origin, HEAVY_ITEMS);
-    // One at a time, replies could come faster than they leave, and the queue never empty.
+    // Take several, or replies could come faster than they leave and the queue never empty.
     while (work < HEAVY_ITEMS && canUnpark(origin)) {
       Reply reply = Reply.read(origin.parked.first());
       if (work > 0 && !longRuns(origin, reply).isEmpty()) {
@@ -253,7 +254,10 @@ final class ReplyReader {
     }
   }
 
-  /** A name's own time of confirmation is by the origin's clock, so lookups allow for that. */
+  /**
+   * Notes how far the origin's clock is ahead. Lookups allow for that, since a name's own time of
+   * confirmation is by that clock.
+   */
   private void noteAhead(Origin origin, long aheadMs) {
     String source = ZoneInfo.aheadSource(origin.island);
     if (replica.zones().snapshot().confirmedAt(source) != aheadMs) {
@@ -307,7 +311,10 @@ final class ReplyReader {
     return Misses.isAwaited(zones, name) || (island != null && !island.equals(origin.island));
   }
 
-  /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
+  /**
+   * Takes a zone's seal. The origin's clock, which also dates its primary's confirmation, is at
+   * least {@code aheadMs} ahead.
+   */
   private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
@@ -361,7 +368,7 @@ final class ReplyReader {
       if (lists.isShownForgotten(origin.island, apex)) {
         editor.bar(apex, true);
       } else {
-        behind = true; // until a list says whether the two are of one branch
+        behind = true; // until a list says whether both versions are of one branch
       }
     }
     if (behind) {
@@ -391,7 +398,10 @@ final class ReplyReader {
     }
   }
 
-  /** A later sequence makes up for an older serial only on the branch that was shown. */
+  /**
+   * Whether the seal may take the serial back. A later sequence makes up for an older serial only
+   * on the branch that was shown.
+   */
   private boolean mayGoBack(Origin origin, Name apex, Seal seal) {
     LastShown last = LastShown.read(replica.store(), apex);
     return last != null
@@ -427,7 +437,10 @@ final class ReplyReader {
     }
   }
 
-  /** Returns the work that the command has done, with this. */
+  /**
+   * Notes more names of the runs that have ended. Returns {@code done} plus the work that this
+   * took.
+   */
   private long noteMore(Origin origin, long done) {
     long work = done;
     while (work < HEAVY_ITEMS && !origin.ended.isEmpty()) {
@@ -493,7 +506,10 @@ final class ReplyReader {
     }
   }
 
-  /** An origin whose clock is ahead must not make its zones look younger than they can be. */
+  /**
+   * The stated time, as far as it is believed. An origin whose clock is ahead must not make its
+   * zones look younger than they can be.
+   */
   private long believed(Origin origin, long stated) {
     return lists.believed(origin.island, stated, replica.time());
   }

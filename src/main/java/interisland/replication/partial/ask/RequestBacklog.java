@@ -87,7 +87,7 @@ public final class RequestBacklog {
     changed = true;
   }
 
-  /** The names that go before the one with this number, or with a negative one a new name. */
+  /** The queue ahead of the name with this number. A negative number stands for a new name. */
   Forecast.Queue before(int level, long number, long more, long now) {
     long names = more;
     long earliest = now;

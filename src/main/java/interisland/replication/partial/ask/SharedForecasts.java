@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class SharedForecasts {
   private static final int SLOTS = 4093;
 
-  /** One length is twice the other, if their times differ by less than this part of the wait. */
+  /** Two times are close if they differ by less than the wait divided by this. */
   private static final int CLOSE_DIVISOR = 32;
 
-  /** If not, the lengths differ by at most this part. */
+  /** A span whose times are not close is narrowed by this factor. */
   private static final int FINE_DIVISOR = 32;
 
-  /** A pair of times is used for this part of the wait, and for at least {@link #LEAST_AGE_MS}. */
+  /**
+   * A pair of times is used for the wait divided by this, and for at least {@link #LEAST_AGE_MS}.
+   */
   private static final int AGE_DIVISOR = 256;
 
   private static final long LEAST_AGE_MS = 250;
@@ -50,7 +52,9 @@ final class SharedForecasts {
     this.self = self;
   }
 
-  /** About what {@link Forecast#back} gives. A name that has yet to leave was sent at 0. */
+  /**
+   * About what {@link Forecast#back} gives. {@code sentAt} is 0 for a name that has yet to leave.
+   */
   OptionalLong back(Routes routes, String origin, Forecast.Queue queue, long sentAt, long now) {
     long width = Long.highestOneBit(queue.names());
     Pair pair = pair(routes, span(origin, queue, sentAt, width), queue, now);
@@ -65,7 +69,9 @@ final class SharedForecasts {
             pair.early + Math.round(isClose(pair, now) ? share * (pair.late - pair.early) : 0));
   }
 
-  /** If not, a contact may end between the two, and no time between them is right. */
+  /**
+   * Whether the two times are close enough to interpolate. If not, a contact may end between them.
+   */
   private static boolean isClose(Pair pair, long now) {
     return pair.late - pair.early < (pair.early - now) / CLOSE_DIVISOR;
   }

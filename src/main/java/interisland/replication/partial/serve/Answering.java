@@ -57,7 +57,7 @@ public final class Answering {
       return;
     }
     if (new ByteReader(bytes).u8() != NameRequest.Message.TAG) {
-      return; // of a kind that this version does not know
+      return; // a message of a kind that this version does not know
     }
     NameRequest.Message message = NameRequest.Message.read(bytes);
     NameSubscriber subscriber = subscriptions.subscriber(from);

@@ -50,7 +50,10 @@ record Homes(String island, Zones zones, Subscriptions subscriptions) {
         : null;
   }
 
-  /** A hidden zone's names belong to the zone above it, also while it is awaited. */
+  /**
+   * The zone that answers a name for other islands. A hidden zone's names belong to the zone above
+   * it, also while the hidden zone is awaited.
+   */
   private @Nullable Zone enclosing(Name name) {
     if (subscriptions.lists.isElsewhere(name)) {
       return null;

@@ -38,7 +38,10 @@ record LinkShare(StateContext replica, Transport transport) {
     return clear && !isHeldByCap(subscriber) ? Math.clamp(part, 1, most) : 0;
   }
 
-  /** The last of a daily cap is for misses, and for the changes that their answers wait behind. */
+  /**
+   * Whether changes must wait because the daily cap is nearly used. Its remainder is for misses,
+   * and for the changes that their answers wait behind.
+   */
   boolean isHeldByCap(NameSubscriber subscriber) {
     return subscriber.awaitedSeals.isEmpty()
         && subscriber.heldUp.isEmpty()

@@ -57,12 +57,15 @@ final class Marks {
         || byZone.size() > (swept != null && byZone.containsKey(swept) ? 1 : 0);
   }
 
-  /** Whether some zone has many. */
+  /** Whether some zone has a queue of its own. */
   boolean hasBacklog() {
     return !byZone.isEmpty();
   }
 
-  /** {@code zonesTurn} says which kind of queue goes shared. Null if there is none to take. */
+  /**
+   * Takes the next mark, or gives null. With {@code zonesTurn}, the zones' own queues go before the
+   * shared one.
+   */
   byte @Nullable [] take(@Nullable Name swept, boolean zonesTurn) {
     Name apex = zonesTurn || shared.isEmpty() ? nextZone(swept) : null;
     if (apex == null) {

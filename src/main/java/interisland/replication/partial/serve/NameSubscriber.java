@@ -37,8 +37,8 @@ public final class NameSubscriber {
   final NavigableSet<Name> due = new TreeSet<>();
 
   /**
-   * The due zones whose seal a host may wait for. It differs between nodes, so only the leader's
-   * pace may depend on it.
+   * The due zones whose seal a host may wait for. The set differs between nodes, so only the
+   * leader's pace may depend on it.
    */
   final NavigableSet<Name> awaitedSeals = new TreeSet<>();
 
@@ -122,7 +122,10 @@ public final class NameSubscriber {
     hadRequests = !asked.isEmpty() || !heldUp.isEmpty();
   }
 
-  /** A hint for the leader, which is quick enough to ask of thousands in every turn. */
+  /**
+   * Whether the subscriber may need a reply. This hint is cheap enough for the leader to check for
+   * thousands in every turn.
+   */
   boolean mayHaveWork() {
     return hadRequests || !due.isEmpty() || sweep != null;
   }
@@ -153,7 +156,7 @@ public final class NameSubscriber {
     return Collections.unmodifiableMap(zones);
   }
 
-  /** The shortest staleness bound that it has been told of. */
+  /** The shortest staleness bound that the subscriber has been told of. */
   long shortestBoundMs() {
     return zones.values().stream()
         .filter(Served::wasSealed)

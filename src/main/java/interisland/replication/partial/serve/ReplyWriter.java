@@ -234,7 +234,7 @@ public final class ReplyWriter {
     subscriptions.watch(subscriber, apex);
   }
 
-  /** The turn is null unless a host waits for the name. */
+  /** Subscribes the island to a name. The turn is null unless a host waits for the name. */
   private void subscribe(Name name, boolean asked, @Nullable Turn turn, int depth) {
     NameRequest.Kind kind = asked ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
     if (subscriptions.lists.isClosed(name)) {
@@ -243,7 +243,8 @@ public final class ReplyWriter {
     }
     List<Zone> homes = finder.of(name);
     if (asked && homes.isEmpty() && subscriptions.lists.isElsewhere(name)) {
-      // This ends the request and not the wait, so the island asks again of whoever it then should.
+      // This ends the request but not the wait, so the island asks again, of whoever then holds the
+      // name.
       moving.add(
           new ReplySection(
               name, false, List.of(new Item(name, null, true)), new ReplySection.Gone()));
@@ -277,7 +278,9 @@ public final class ReplyWriter {
     }
   }
 
-  /** A root zone that is whole resolves nothing, though it is told of a delegated name too. */
+  /**
+   * Whether our resolver answers this delegated name. A root zone that is whole resolves nothing.
+   */
   private boolean isResolved(Zone zone, Name name) {
     Zone root = finder.resolving(zone, name);
     return root != null && !root.whole();
@@ -285,7 +288,8 @@ public final class ReplyWriter {
 
   /**
    * Of an apex's two zones, the one that has a verdict while the other is held back. Only the
-   * other's may end the wait. If both have one, both answer, and the asker waits for both.
+   * held-back zone's verdict may end the wait. If both have verdicts, both answer, and the asker
+   * waits for both.
    */
   private @Nullable Zone shownSooner(List<Zone> homes) {
     if (homes.size() != 2 || !homes.stream().allMatch(Zone::whole)) {
@@ -460,7 +464,10 @@ public final class ReplyWriter {
     return encoded.length <= MAX_VERDICT_BYTES;
   }
 
-  /** A new hash goes with an item, whose section stores the digest. */
+  /**
+   * Changes a subscription's state and its zone's digest. The digest is stored with the section
+   * that carries the new verdict.
+   */
   private void replace(Subscription subscription, @Nullable State before, @Nullable State after) {
     subscriptions.watches.replace(subscription, before, after);
     subscriber
@@ -513,7 +520,9 @@ public final class ReplyWriter {
     return null;
   }
 
-  /** A zone's bound and confirmation time change without a commit. */
+  /**
+   * Finds the zones whose bound or confirmation time has changed, as those change without a commit.
+   */
   private void noteChangedInfo() {
     subscriber
         .zones()
@@ -558,7 +567,10 @@ public final class ReplyWriter {
     return sections;
   }
 
-  /** Null for a zone that is held back, or awaits its first verdict from a resolver. */
+  /**
+   * How the zone's section ends. Null for a zone that is held back, or awaits its first verdict
+   * from a resolver.
+   */
   private ReplySection.@Nullable End ending(Name apex, Served served) {
     Zone zone = finder.own(zones.get(apex));
     if (zone == null) {
@@ -577,7 +589,7 @@ public final class ReplyWriter {
     return new Subscription(subscriber.island, apex, name);
   }
 
-  /** Sends a reply, in halves if it is too long for one message. No one item is. */
+  /** Sends a reply, in halves if it is too long for one message. A single item always fits. */
   static void send(
       Reply reply,
       Transport transport,

@@ -12,10 +12,10 @@ final class Served {
   /** How many subscribed names are marked, and await a look. */
   long marked;
 
-  /** No section was sent yet. */
+  /** Whether no section has been sent yet. */
   boolean fresh = true;
 
-  /** The island needs a seal. */
+  /** Whether the island needs a seal. */
   boolean due;
 
   /** What the last seal said of the zone's {@link ZoneInfo}. */

@@ -78,7 +78,10 @@ public final class Subscriptions implements Ledger.Listener {
   private final Map<Name, Watched> watched = new HashMap<>();
   private int marksLeft;
 
-  /** Kept here, as a scan of the emptied table would cross all of its tombstones each time. */
+  /**
+   * The zones with ranges still to be marked. They are kept in memory, as each scan of the emptied
+   * table would cross all of its tombstones.
+   */
   private final Set<Name> unmarkedZones = new TreeSet<>();
 
   public Subscriptions(
@@ -120,7 +123,7 @@ public final class Subscriptions implements Ledger.Listener {
     return subscribers.get(island);
   }
 
-  /** Adds the island if it is new, so this is only for commands. */
+  /** The island's record, which is added if it is new. Only in a command. */
   public NameSubscriber subscriber(String island) {
     return subscribers.computeIfAbsent(
         island,
@@ -193,7 +196,10 @@ public final class Subscriptions implements Ledger.Listener {
     replaced(apex, !watched.isEmpty() && lists.isHidden(apex));
   }
 
-  /** A hidden zone also changes what may be told of a resolver's zone above it. */
+  /**
+   * Marks the watches of a replaced zone, and those of its names in the zones above. Hiding a zone
+   * also changes what may be told of a resolver's zone above it.
+   */
   private void replaced(Name apex, boolean hiding) {
     if (watched.isEmpty()) {
       return;
@@ -263,7 +269,10 @@ public final class Subscriptions implements Ledger.Listener {
         && requireNonNull(zone.verdict(name)).kind() == Verdict.Kind.EXISTS;
   }
 
-  /** A hidden zone stays hidden once it is removed, and before it has come. */
+  /**
+   * Whether the name is in a hidden zone that has been removed or is still to come. Such a zone
+   * stays hidden.
+   */
   private boolean isInAbsentHiddenZone(Name name, Zone nearest) {
     for (Name apex = name; apex.length() > nearest.apex().length(); apex = apex.parent()) {
       if (lists.isHidden(apex)
@@ -348,7 +357,10 @@ public final class Subscriptions implements Ledger.Listener {
     mark(List.of(range));
   }
 
-  /** All are read before any is written, since each scan first flushes the store's writes. */
+  /**
+   * Marks the watches in these ranges. All are read before any is written, since each scan first
+   * flushes the store's writes.
+   */
   private void mark(List<Range> ranges) {
     List<Page.Row> rows = new ArrayList<>();
     List<Range> rests = new ArrayList<>();
@@ -364,7 +376,10 @@ public final class Subscriptions implements Ledger.Listener {
     rests.forEach(this::markLater);
   }
 
-  /** Ranges with one end merge, so a change that repeats does not pile up. */
+  /**
+   * Stores a range to be marked later. Ranges with the same end merge, so a repeated change does
+   * not pile up.
+   */
   private void markLater(Range range) {
     Name apex = Name.fromWire(range.from(), PartialTable.read(range.from()).position());
     byte[] key = unmarked(apex).raw(range.to()).toBytes();

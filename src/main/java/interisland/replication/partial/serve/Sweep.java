@@ -51,7 +51,7 @@ final class Sweep {
   /** The lineage of {@link #version}. */
   private Lineage lineage = Lineage.start(0);
 
-  /** The next key of the watches, or their end and then the {@link Latecomers}. */
+  /** The next key of the watches. Once it is at their end, the {@link Latecomers} follow. */
   private byte[] from;
 
   private Sweep(Name apex, boolean afresh, long id, long beganAt, byte[] from) {
@@ -152,7 +152,7 @@ final class Sweep {
     return new PartialCommand.SweepOn(island, id, from, section.toBytes(), next);
   }
 
-  /** The version is as old as the sweep, and no heartbeat vouches for it. */
+  /** The sweep's seal. Its version is as old as the sweep, and no heartbeat vouches for it. */
   private ReplySection.Seal seal(Zone zone) {
     long confirmedAt = zone.info().credibleAt(beganAt);
     return ReplySection.Seal.of(

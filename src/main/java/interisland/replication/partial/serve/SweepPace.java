@@ -47,7 +47,7 @@ final class SweepPace {
     long now = replica.loop().nanos();
     Sweep sweep = subscriber.sweep();
     boolean look = now - lookedAt >= LOOK_NANOS && !subscriber.due.isEmpty();
-    // Requests that a sweep held up go before the next.
+    // Requests that a sweep held up go before the next sweep.
     boolean resend = !subscriber.unchecked.isEmpty() && subscriber.heldUp.isEmpty();
     if ((sweep == null && !look && !resend && starved == null)) {
       return null;

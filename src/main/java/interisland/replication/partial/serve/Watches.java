@@ -79,7 +79,7 @@ final class Watches {
         .toList();
   }
 
-  /** None if the name exists. */
+  /** The wildcard at the name's closest encloser, or nothing if the name exists. */
   private static Stream<Name> wildcardFor(Zone zone, Name name) {
     int at = zone.encloser(name.wire(), name.length(), new Node());
     ByteWriter wildcard = new ByteWriter().u8(1).u8('*').raw(name.wire(), at, name.length() - at);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Comparison(long epoch, long sequence, long check, Stamp changed, boolean afresh) {
 
-  /** The order is part of the link format. */
+  /** What the origin found. The order is part of the link format. */
   public enum Result {
     SAME,
     FORKED,

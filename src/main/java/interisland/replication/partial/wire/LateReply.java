@@ -40,7 +40,7 @@ public record LateReply(long number, long after, long heard, List<ReplySection> 
     return new LateReply(number, after, heard, parts);
   }
 
-  /** Whether both of an apex's zones speak of it. */
+  /** Whether the name is an apex, and both of its zones speak of it. */
   public boolean hasTwoVerdicts(Name name) {
     return sections.stream().anyMatch(section -> section.apex().equals(name))
         && only(name::equals).sections.size() > 1;

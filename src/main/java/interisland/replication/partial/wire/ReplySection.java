@@ -280,7 +280,10 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
     return record;
   }
 
-  /** Lookups follow and compress the names in these types, and copy all other data unread. */
+  /**
+   * Checks the names in a record's data. Lookups follow and compress the names in these types, and
+   * copy all other data unread.
+   */
   private static void checkNames(Rr record) {
     byte[] data = record.data();
     int end =

@@ -5,8 +5,8 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.store.Store;
 
 /**
- * How far an origin's two streams of replies to one island have been written, or applied. * The
- * state loop owns it.
+ * How far an origin's two streams of replies to one island have been written, or applied. The state
+ * loop owns it.
  */
 public final class RequestCounts {
   private final Store store;

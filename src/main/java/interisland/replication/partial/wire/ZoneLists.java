@@ -47,7 +47,7 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Changes whenever {@link #isClosed} may have, for any name. */
+  /** A number that changes whenever {@link #isClosed} may have changed for any name. */
   default long closedVersion() {
     return 0;
   }
@@ -65,7 +65,7 @@ public interface ZoneLists {
     return false;
   }
 
-  /** The time from which an origin's word ages, if it states this one and arrives now. */
+  /** The time from which an origin's message ages, if it states this time and arrives now. */
   default long believed(String origin, long stated, long now) {
     return Math.min(stated, now);
   }
@@ -81,8 +81,8 @@ public interface ZoneLists {
   }
 
   /**
-   * Whether the name's suffix has moved, and its holder may not have had the deed at this time of
-   * its own: it has sent no list yet, or a later one.
+   * Whether the name's suffix has moved, and the new holder may have lacked the deed at this time,
+   * by its own clock. Only a zone list that it made earlier rules that out.
    */
   default boolean mayPrecedeDeed(Name name, long time) {
     return false;
