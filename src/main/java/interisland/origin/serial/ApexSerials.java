@@ -31,7 +31,10 @@ final class ApexSerials {
     }
   }
 
-  /** Null if the island has never bounded this apex. {@link IslandSerials#unknown} then does. */
+  /**
+   * The apex's bounds, or null if the island has never set any. {@link IslandSerials#unknown} then
+   * applies.
+   */
   @Nullable Line line;
 
   @Nullable Hold hold;
@@ -77,7 +80,10 @@ final class ApexSerials {
     store.put(key(apex), Cbor.encode(this));
   }
 
-  /** A history begins at one serial, and another was last shown at the second. */
+  /**
+   * Notes the serials that a history reuses, if it begins at {@code first} and an earlier one got
+   * to {@code shown}.
+   */
   void noteReuse(int first, int shown) {
     int last = reused != null && reused.has(shown) ? reused.to : shown;
     if (Serials.isAtLeast(last, first)) {

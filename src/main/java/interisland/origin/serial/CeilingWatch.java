@@ -15,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  * raises an alarm. It changes no state itself. The state loop owns it.
  */
 public final class CeilingWatch {
-  /** This much lasts 40 minutes at 20,000 updates a second. */
+  /**
+   * A ceiling with less room is too near. This much lasts 40 minutes at 20,000 updates a second.
+   */
   static final long LEAST_ROOM = Line.ROOM / 2;
 
-  /** Two years before a ceiling is half the range of serials ahead, which no restore can pass. */
+  /**
+   * A ceiling with more room is too far: in two years it is half the range of serials ahead, which
+   * no restore can pass.
+   */
   private static final long MOST_ROOM = 1_500_000_000;
 
   private static final AlarmKind ALARM = AlarmKind.SERIAL_CEILING;
@@ -38,7 +43,7 @@ public final class CeilingWatch {
   private final String node;
   private byte[] cursor = ApexSerials.TABLE;
 
-  /** What the pass over the records has found so far, and what is being reported. */
+  /** The trouble that the present pass over the records has found so far. */
   private @Nullable Trouble found;
 
   private @Nullable Trouble reported;
@@ -53,7 +58,7 @@ public final class CeilingWatch {
     state = ceilings.state();
   }
 
-  /** Once the node has joined its island. */
+  /** Call it once the node has joined its island. */
   public void start() {
     ceilings.onChange(() -> state.loop().execute(this::changed));
     state.loop().repeat(LOOK_MS, this::look);

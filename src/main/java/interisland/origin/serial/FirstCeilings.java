@@ -46,12 +46,12 @@ public final class FirstCeilings {
     change(apex, record -> record.hold = hold);
   }
 
-  /** These serials have stood for other records too. */
+  /** Notes that these serials have stood for other records too. */
   public void reused(Name apex, int from, int to) {
     change(apex, record -> record.noteReuse(from, to));
   }
 
-  /** Any of its serials may have. */
+  /** Notes that any of the apex's serials may have stood for other records. */
   public void sendWhole(Name apex) {
     change(apex, record -> record.sentWhole = true);
   }

@@ -19,7 +19,7 @@ public enum Hold {
     this.reason = reason;
   }
 
-  /** The word for it in alarms and in the manual. */
+  /** The name of this hold in alarms and in the manual. */
   public AlarmKind reason() {
     return reason;
   }

@@ -244,7 +244,10 @@ public final class Leaps {
     }
   }
 
-  /** A zone that is not here got as far as one serial, and is to begin this far beyond it. */
+  /**
+   * Notes that a zone which is not here got as far as {@code shown}, and is to begin {@code margin}
+   * beyond it.
+   */
   private void wasShown(Name apex, ApexSerials record, int shown, long margin) {
     Line line = serials.lineOfVacant(apex, record);
     OptionalInt last = serials.lastSerial(apex);

@@ -99,7 +99,10 @@ public final class OwnSerials {
         : null;
   }
 
-  /** A replica that a local zone is about to cover may still be shown. */
+  /**
+   * The version last shown at the apex. That may be a replica which is still shown, as a local zone
+   * is about to cover it.
+   */
   private @Nullable LastShown lastShown(Name apex) {
     LastShown now = own(apex) == null ? LastShown.of(state.zones().snapshot().get(apex)) : null;
     return now != null ? now : LastShown.read(store, apex);
@@ -121,7 +124,10 @@ public final class OwnSerials {
         && !Arrays.equals(ending.digest(), Ledger.Copy.of(built).digest());
   }
 
-  /** Refuses if no serial is newer than all that the apex may have shown (RFC 1982). */
+  /**
+   * How a new zone at the apex gets its first serial. Refuses if no serial is newer than all that
+   * the apex may have shown (RFC 1982).
+   */
   public Numbering numbering(Name apex) {
     ApexSerials record = ApexSerials.read(store, apex);
     OptionalInt last = lastSerial(apex, record);
@@ -143,7 +149,10 @@ public final class OwnSerials {
         : new Numbering(OptionalInt.of(last.getAsInt() + (int) leap), 0);
   }
 
-  /** Other islands hold back a sequence below one that they have shown. */
+  /**
+   * The sequence at which a new zone begins. It follows the last zone's, as other islands hold back
+   * a sequence below one that they have shown.
+   */
   public long firstSequence(Name apex) {
     Ending ending = ApexSerials.read(store, apex).ending;
     return ending == null ? 0 : ending.sequence() + 1;
@@ -306,7 +315,10 @@ public final class OwnSerials {
     return ApexSerials.read(store, apex).ending != null;
   }
 
-  /** For the next origin of an own zone, or of one that was removed. It changes nothing. */
+  /**
+   * The ceiling to give the next origin of an own zone, or of one that was removed. It changes
+   * nothing.
+   */
   public Ceiling handOver(Name apex) {
     IslandSerials island = IslandSerials.read(state);
     ApexSerials record = ApexSerials.read(store, apex);

@@ -5,5 +5,8 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import java.util.List;
 
-/** An operator's leave to show these replicas at their older serials. It gives those it frees. */
+/**
+ * An operator's permission to show these replicas at their older serials. Gives the apexes that it
+ * frees.
+ */
 public record Rewind(List<ZonePattern> zones) implements Command<List<Name>> {}

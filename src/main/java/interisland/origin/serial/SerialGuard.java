@@ -185,7 +185,9 @@ public final class SerialGuard implements StateModule<Rewind> {
     }
   }
 
-  /** Returns whether the zone is shown again, and nobody else will say so. */
+  /**
+   * Bars or frees a zone. Returns whether it is shown again, if nothing else will announce that.
+   */
   private boolean judge(Name apex, @Nullable Zone old, @Nullable Zone zone) {
     LastShown justNow = LastShown.of(old);
     LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
@@ -214,7 +216,10 @@ public final class SerialGuard implements StateModule<Rewind> {
     return unbarred || (old != null && old.info().withheld() && isOwn(zone));
   }
 
-  /** For a replica. An own zone is given a later serial, or is not taken. */
+  /**
+   * Whether a replica must be barred for its serial. An own zone never is: it gets a later serial,
+   * or is refused.
+   */
   private boolean mustBar(Zone zone, LastShown last) {
     Rr soa = zone.soa();
     if (soa == null
@@ -226,8 +231,8 @@ public final class SerialGuard implements StateModule<Rewind> {
   }
 
   /**
-   * A secondary goes by the serial alone, so it would keep the records last shown. A replica never
-   * continues a local zone, though a partial one has no digest to prove that.
+   * Whether the same serial now stands for other records, which a secondary would not notice. A
+   * replica never continues a local zone, though a partial one has no digest to prove that.
    */
   private boolean hasOtherRecords(Zone zone, LastShown last) {
     return last.differsFrom(zone)

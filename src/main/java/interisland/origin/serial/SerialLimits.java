@@ -15,7 +15,7 @@ public final class SerialLimits {
     island = IslandSerials.read(state);
   }
 
-  /** For a zone that the island numbers, and that is at this serial. */
+  /** The limit of a zone that the island numbers, and that is at this serial. */
   public SerialLimit of(Name apex, int serial) {
     ApexSerials record = ApexSerials.recall(state.store(), apex);
     Line line = record.line == null ? island.lineOfUnchanged(serial) : record.line;

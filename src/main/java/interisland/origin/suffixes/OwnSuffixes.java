@@ -158,7 +158,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
         : awaitsResume(apex) || outdated.contains(apex);
   }
 
-  /** Refuses a change to an own zone that {@link #bars} holds for. */
+  /** The refusal of a change to an own zone that {@link #bars} holds for. */
   public static Refusal refusal(Name apex) {
     return new Refusal(
         Refusal.Reason.CONFLICT,
@@ -378,7 +378,10 @@ public final class OwnSuffixes implements StateModule<Resume> {
     SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed());
   }
 
-  /** A zone that is lost before it is resumed may have been another island's for any time. */
+  /**
+   * Outdates the zones whose suffix has gone before they were resumed. They may have been another
+   * island's for any length of time.
+   */
   private void outdateLostZones() {
     if (state.paused || !state.awaiting.on().isEmpty()) {
       ownZones()

@@ -94,7 +94,7 @@ public final class KeyedExchange implements SignedRequests {
 
   @Override
   public CompletableFuture<?> handle(byte[] request, Replies replies) {
-    // A connection's client is slowed by its own window, and a datagram's by nothing.
+    // A TCP client is slowed by its own window, but nothing slows a UDP client.
     if (!replies.overTcp() && turns.areLate() && opcode(request) == Opcode.UPDATE) {
       return replies.send(bareReply(request, Rcode.SERVFAIL));
     }
@@ -131,7 +131,10 @@ public final class KeyedExchange implements SignedRequests {
     return admit(bytes, signer, later, work);
   }
 
-  /** The charge ends with the first reply, since the transport answers for what is unsent. */
+  /**
+   * Queues a request, unless too many bytes wait. It counts as waiting until its first reply, since
+   * the transport answers for what is unsent.
+   */
   private CompletableFuture<?> admit(
       byte[] bytes,
       @Nullable Signer signer,
@@ -175,7 +178,10 @@ public final class KeyedExchange implements SignedRequests {
     }
   }
 
-  /** A primary signs its NOTIFY with the key of its transfers, which has no rights here. */
+  /**
+   * The key with this name. A primary signs its NOTIFY with the key of its transfers, which has no
+   * rights here.
+   */
   private Optional<TsigKey> key(Name name, Message message) {
     Optional<TsigKey> primarys =
         message.getHeader().getOpcode() == Opcode.NOTIFY
@@ -225,7 +231,10 @@ public final class KeyedExchange implements SignedRequests {
         : Updater.NO_CONNECTION;
   }
 
-  /** REFUSED would say that nothing changed, which is not known once an update is proposed. */
+  /**
+   * Replies to a failed update, with SERVFAIL if its outcome is unknown. REFUSED would say that
+   * nothing changed.
+   */
   private static CompletableFuture<?> updateFailed(KeyedRequest request, Throwable failure) {
     return Failures.cause(failure) instanceof Refusal refusal
             && refusal.reason() == Refusal.Reason.UNAVAILABLE

@@ -42,7 +42,7 @@ record KeyedRequest(
   private static final int MAX_REASON_CHARACTERS = 300;
   static final int TCP_BYTES = 0xffff;
 
-  /** The zone that it asks about. */
+  /** The zone that the request is about. */
   Name apex() {
     return Name.of(message.getQuestion().getName());
   }

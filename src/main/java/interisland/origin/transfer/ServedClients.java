@@ -22,8 +22,8 @@ final class ServedClients {
   private final SequencedMap<Start, Integer> crossings = new LinkedHashMap<>(16, 0.75f, true);
 
   /**
-   * Counts a try as it begins, since NSD rejects steps across the wrap and may hang up at them.
-   * False if the client keeps asking for those. It is then taken to be sent the whole zone, and the
+   * Whether to send steps, and not the whole zone. NSD rejects steps across the wrap of serials and
+   * may hang up, so each try is counted as it begins. After too many the result is false, and the
    * count starts over.
    */
   boolean mayTrySteps(KeyedRequest request, int theirs, int ours) {

@@ -88,7 +88,10 @@ final class Signer {
     return length < full ? Rcode.BADTRUNC : Rcode.NOERROR;
   }
 
-  /** As in RFC 8945, 4.3. dnsjava checks only a message of which it has parsed every record. */
+  /**
+   * Computes a request's MAC (RFC 8945, 4.3). dnsjava checks only a message of which it has parsed
+   * every record.
+   */
   private byte[] mac(TsigKey with, byte[] bytes, int signedBytes) {
     ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(bytes, Header.LENGTH));
     header.putChar(0, (char) last.getOriginalID());
@@ -107,7 +110,10 @@ final class Signer {
     return mac.doFinal(variables.finish());
   }
 
-  /** As in RFC 8945, 5.3.1. dnsjava would set the key up again for each message of a transfer. */
+  /**
+   * Signs a further reply (RFC 8945, 5.3.1). dnsjava would set the key up again for each message of
+   * a transfer.
+   */
   private TSIGRecord chained(TsigKey with, byte[] reply) {
     chainMac = chainMac == null ? newMac(with) : chainMac;
     Instant now = clock.instant();

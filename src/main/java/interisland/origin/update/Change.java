@@ -172,7 +172,7 @@ final class Change {
     }
   }
 
-  /** The table does not count the apex's children, so the zone's size stands in. */
+  /** Whether the zone's size stands in for the owner's count of children, which the apex lacks. */
   private boolean goesBySize(Name owner) {
     return owner.equals(apex);
   }
@@ -188,7 +188,10 @@ final class Change {
     return delta.deletes().isEmpty() && delta.adds().isEmpty() && soa.equals(draft.soa());
   }
 
-  /** The consumer hears of each DNAME that these edits leave with names below it, or may. */
+  /**
+   * The edits as an exact delta. The consumer hears of each DNAME that they may leave with names
+   * below it.
+   */
   private Delta exact(Consumer<Name> namesBelowDname) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();

@@ -115,7 +115,10 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     return rcode;
   }
 
-  /** Whether an rcode that it got before is true of the draft too: for NOERROR, its edits stand. */
+  /**
+   * Whether the rcode that this update got before is true of the draft too. NOERROR is, if its
+   * edits still stand.
+   */
   boolean bearsOut(int rcode, Draft draft) {
     return rcode == Rcode.NOERROR ? over(draft).changesNothing() : check(draft) == rcode;
   }

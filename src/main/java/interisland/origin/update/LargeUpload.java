@@ -80,7 +80,10 @@ final class LargeUpload {
         });
   }
 
-  /** Nothing of it has then been applied. Any other refusal of a part comes as its outcome. */
+  /**
+   * Whether the island has dropped the upload, so that none of it was applied. Any other refusal of
+   * a part comes as its result.
+   */
   private static boolean wasDropped(UpdateCommand command, Throwable failure) {
     return command instanceof UpdateCommand.Part
         && Failures.cause(failure) instanceof Refusal refusal

@@ -28,7 +28,9 @@ final class Receipts {
   private static final int RECEIPTS = 4;
   private static final int MAC_BYTES = 16;
 
-  /** For the coarseness of elapsed time, and for a repeat that waits to be proposed. */
+  /**
+   * Extra time to keep a receipt, as elapsed time is coarse and a repeat may wait to be proposed.
+   */
   private static final Duration MARGIN = Duration.ofMinutes(5);
 
   /**
@@ -58,7 +60,7 @@ final class Receipts {
     }
   }
 
-  /** The rcode counts only if there is no reason. */
+  /** A request's result: a refusal if it has a reason, and otherwise the rcode. */
   private record Outcome(int rcode, Refusal.@Nullable Reason reason, String cause) {
     static Outcome of(Object result) {
       return result instanceof Refusal refusal
@@ -82,10 +84,10 @@ final class Receipts {
 
   /**
    * Gives the request's first result, an rcode or a refusal, and applies it only if it has none. No
-   * client resends on one TCP connection, so the same bytes on the first one's are a new update.
-   * Elsewhere they may be either: a client that makes one change twice in a second, with one
-   * message ID, signs the same bytes, and may send them at any time. So they get the first rcode
-   * only if that is still true.
+   * client resends on one TCP connection, so the same bytes on the first request's connection are a
+   * new update. Elsewhere they may be either: a client that makes one change twice in a second,
+   * with one message ID, signs the same bytes, and may send them at any time. So they get the first
+   * rcode only if that is still true.
    */
   Object once(Stub stub, Supplier<Object> apply, IntPredicate stillTrue) {
     byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();

@@ -52,7 +52,7 @@ final class RequestQueue {
    */
   private final Deque<Waiting> held = new ArrayDeque<>();
 
-  /** The busy zones that they wait for. */
+  /** The busy zones that the {@link #held} requests wait for. */
   private final Set<Name> heldZones = new HashSet<>();
 
   private final Set<Long> heldConnections = new HashSet<>();

@@ -31,8 +31,8 @@ final class Staging {
   private static final int SILENT_TURNS_IF_WANTED = 20;
 
   /**
-   * How long other updates of the zone wait for its next part, as its node may be dead. It doubles
-   * each time that one of them makes the upload start over, so that a slow one still ends.
+   * How long other updates of the zone wait for an upload's next part, as its node may be dead. It
+   * doubles each time that one of them makes the upload start over, so that a slow one still ends.
    */
   private static final long HOLD_NANOS = 250_000_000;
 

@@ -20,9 +20,7 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
     static final int SIGNED = 3;
   }
 
-  /**
-   * Opens the way for one large transaction. Gives its ID, or nothing while another has the way.
-   */
+  /** Begins a large transaction. Gives its ID, or nothing while another is under way. */
   record Begin(Name zone) implements UpdateCommand {}
 
   /**
@@ -31,6 +29,6 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
    */
   record Part(long id, int index, boolean last, byte[] bytes) implements UpdateCommand {}
 
-  /** The leader's: drops it, unless it has been heard of since. */
+  /** The leader's: drops a large transaction, unless it has made a step since. */
   record Abandon(long id, long steps) implements UpdateCommand {}
 }

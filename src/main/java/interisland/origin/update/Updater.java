@@ -41,7 +41,10 @@ public final class Updater {
   /** The heap that an edit takes, parsed and sorted, on the one node that a client hands it to. */
   private static final long HEAP_BYTES_AN_EDIT = 300;
 
-  /** Leaves room for other calls' data, and for the node's own. */
+  /**
+   * The heap allowed for each byte of a transaction. It leaves room for other calls' data, and for
+   * the node's own.
+   */
   private static final long HEAP_BYTES_A_BYTE = 5;
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -203,7 +206,10 @@ public final class Updater {
             });
   }
 
-  /** A request goes only after the one before it succeeded, so none can follow a refusal. */
+  /**
+   * Sends the remaining requests. Each goes only after the one before succeeded, so none follows a
+   * refusal.
+   */
   private void applyRest(
       Deque<Request> requests, List<Applied> done, CompletableFuture<Applied> saved) {
     if (requests.isEmpty() || (!done.isEmpty() && done.getLast().refusal() != null)) {
@@ -222,7 +228,10 @@ public final class Updater {
                 });
   }
 
-  /** What lookups may not show yet is in doubt: it is not counted, and its serials are not told. */
+  /**
+   * Waits until lookups show the changes. If that fails they are in doubt, so neither their count
+   * nor their serials are told.
+   */
   private CompletableFuture<Applied> shown(Applied applied) {
     if (applied.count() == 0) {
       return CompletableFuture.completedFuture(applied);
@@ -236,7 +245,10 @@ public final class Updater {
                         new Refusal(Refusal.Reason.UNAVAILABLE, refusal(failure).getMessage())));
   }
 
-  /** Null also on a node that has no view yet, where the log refuses the update. */
+  /**
+   * The zone in the latest view, or null. A node with no view yet gives null too, and its log
+   * refuses the update.
+   */
   private @Nullable Zone recent(Name apex) {
     try {
       return views.latest().zones().get(apex);
@@ -245,7 +257,10 @@ public final class Updater {
     }
   }
 
-  /** Once any read has shown a position, every later one does, so updates share a read. */
+  /**
+   * Ends once lookups show the latest position. Once any read has shown it, every later one does,
+   * so updates share a read.
+   */
   private CompletableFuture<Long> visible() {
     long position = views.latest().position();
     Showing last = showing;

@@ -80,7 +80,10 @@ public final class LastUpdates {
             .formatted(cause, load.deletes().size(), load.adds().size()));
   }
 
-  /** A file has made this version. It has the updates up to that one, or the load was forced. */
+  /**
+   * Notes that a file made this version. The file has the updates up to {@code lastUpdate}, or the
+   * load was forced.
+   */
   public void loaded(Rr soa, Head head, Optional<Base> lastUpdate) {
     Loaded loaded = new Loaded(Base.of(soa, head), lastUpdate.orElse(null));
     store.put(key(OwnZones.LOADED, soa.owner()), Cbor.encode(loaded));

@@ -231,7 +231,10 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     }
   }
 
-  /** A zone that comes back must not show a serial older than its last. */
+  /**
+   * The numbering that keeps a returning zone past its last serial, or null if it is to keep its
+   * own.
+   */
   private @Nullable Numbering numbering(Name apex, boolean keepSerial) {
     return keepSerial ? null : serials.numbering(apex);
   }

@@ -49,7 +49,10 @@ final class ZoneAssembly {
     this.numbering = numbering;
   }
 
-  /** Whether adding parts, and closing it if they are the whole, would give that assembly. */
+  /**
+   * Whether this assembly can become the one described, by taking more parts and, if {@code whole},
+   * closing.
+   */
   boolean leadsTo(Name itsApex, @Nullable Numbering itsNumbering, int itsParts, boolean whole) {
     return apex.equals(itsApex)
         && Objects.equals(numbering, itsNumbering)
