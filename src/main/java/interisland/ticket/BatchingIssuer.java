@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives this node's misses their tickets, in batches. A pending ticket is read from the store. A
- * requester's first for a question has a derived ID and goes to the {@link Journal}, so it waits
- * for no leader and no state loop. Addresses take turns. Any thread may call.
+ * requester's first ticket for a question has a derived ID and goes to the {@link Journal}, so it
+ * waits for no leader and no state loop. Addresses take turns. Any thread may call.
  */
 public final class BatchingIssuer implements TicketIssuer {
   /** Misses that await their turn. Past this, the node turns them away rather than answer late. */
@@ -34,10 +34,16 @@ public final class BatchingIssuer implements TicketIssuer {
 
   private static final int MAX_UNFOLDED_PER_ADDRESS = Journal.MAX_UNFOLDED / 4;
 
-  /** With the lookup's own wait and a sync, it must stay under the 20 ms of a client's retry. */
+  /**
+   * The longest pause between batches. With the lookup's own wait and a sync, it must stay under
+   * the 20 ms of a client's retry.
+   */
   private static final int MAX_PAUSE_MS = 12;
 
-  /** A miss may wait behind a round on its own node and on a peer, and behind their replies. */
+  /**
+   * The most misses in a round. They are few, as a miss may wait behind a round on its own node and
+   * on a peer, and behind their replies.
+   */
   private static final int MAX_ROUND = 128;
 
   private static final int USUAL_REQUEST_BYTES = 48;
@@ -149,7 +155,10 @@ public final class BatchingIssuer implements TicketIssuer {
     }
   }
 
-  /** With equal pauses, a node's timer would race the peer's next batch, and often win. */
+  /**
+   * A pause a little longer than a peer's. With equal pauses, a node's timer would race the peer's
+   * next batch, and often win.
+   */
   private static long behindPeer(long pauseMs) {
     return pauseMs + pauseMs / 4;
   }
@@ -236,7 +245,10 @@ public final class BatchingIssuer implements TicketIssuer {
       return false;
     }
 
-    /** If so, the journals can keep a ticket that does not stand yet, as if it were new. */
+    /**
+     * Whether the ticket's ID is derived. The journals can then keep it as if it were new, while it
+     * does not stand yet.
+     */
     private boolean hasDerivedId(Ticket ticket, byte[] fingerprint) {
       return terms.ids().id(ticket).equals(terms.ids().derive(fingerprint, terms.era()));
     }
@@ -245,7 +257,7 @@ public final class BatchingIssuer implements TicketIssuer {
       Pending pending = new Pending(terms.ids().id(ticket), expectedAt(miss));
       if (!ticket.question().confirm()) {
         repeats.note(miss.key(), pending, loop);
-        // An answer that came in between had nothing to forget.
+        // The ticket may have been answered just before it was noted, with nothing yet to forget.
         if (!terms.stored().stillWaits(ticket)) {
           repeats.forget(miss.application());
         }

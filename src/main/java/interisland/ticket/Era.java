@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param openedAt the elapsed time at its start
  */
 record Era(long epoch, long number, long openedAt, List<Member> voters, @Nullable Closing closing) {
-  /** Before the first. */
+  /** The state before the first era. */
   static final Era NONE = new Era(0, 0, 0, List.of(), null);
 
   /** The next era's voters, the secret that its IDs will depend on too, and who has drained. */

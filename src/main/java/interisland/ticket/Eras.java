@@ -31,7 +31,7 @@ final class Eras {
     return era;
   }
 
-  /** The era of a ticket that is issued now. An epoch's first has no journals. */
+  /** The era of a ticket that is issued now. An epoch's first era has no journals. */
   long forNewTicket() {
     if (era.epoch() != replica.epoch()) {
       open(List.of(), null);

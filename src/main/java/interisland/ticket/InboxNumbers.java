@@ -79,7 +79,7 @@ final class InboxNumbers {
     }
   }
 
-  /** Empty while the place awaits its first reader. */
+  /** The seq of a place, or empty while the place awaits its first reader. */
   OptionalLong seq(byte[] inbox, long place) {
     Run run = runs(inbox).stream().filter(each -> each.first <= place).toList().getLast();
     return run.lead == OPEN ? OptionalLong.empty() : OptionalLong.of(place + run.lead);
@@ -149,7 +149,10 @@ final class InboxNumbers {
     }
   }
 
-  /** After a restore the numbers go on from the backup's end, and so must the first reader. */
+  /**
+   * Whether a reader at this seq may number the open run. After a restore the numbers go on from
+   * the backup's end, and so must the first reader.
+   */
   private boolean mayResume(List<Run> runs, long seq) {
     long end =
         runs.size() == 1 ? highestForgotten : runs.getLast().first - 1 + leadBeforeLast(runs);
@@ -166,7 +169,7 @@ final class InboxNumbers {
     store.delete(key(inbox));
   }
 
-  /** Never empty. Only the last may be open. */
+  /** An inbox's runs. There is at least one, and only the last may be open. */
   private List<Run> runs(byte[] inbox) {
     byte[] row = highestForgotten == 0 && restore == 0 ? null : store.get(key(inbox));
     List<Run> runs = new ArrayList<>();

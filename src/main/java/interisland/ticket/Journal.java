@@ -108,7 +108,7 @@ public final class Journal {
   private final Map<Long, Issuer> issuers = new LinkedHashMap<>();
   private final List<Held> unsynced = new ArrayList<>();
 
-  /** In the order of their records. */
+  /** The batches on disk, in the order of their records. */
   private final Queue<Held> written = new ArrayDeque<>();
 
   private final Outbox outbox;
@@ -121,7 +121,9 @@ public final class Journal {
   private boolean syncDue;
   private boolean watching;
 
-  /** While set, the log is the only way to make a batch durable. */
+  /**
+   * Whether peers have failed to acknowledge a batch. While so, only the log can make one durable.
+   */
   private boolean unanswered;
 
   private Runnable joiner = () -> {};
@@ -219,7 +221,10 @@ public final class Journal {
     return held;
   }
 
-  /** Peers that are catching up, or whose connection is down, may still commit an entry. */
+  /**
+   * Folds a batch that is not durable in time. Peers that are catching up, or whose connection is
+   * down, may still commit a log entry.
+   */
   private void watch(Held held) {
     if (watching) {
       return;
@@ -290,7 +295,7 @@ public final class Journal {
       if (held.sender == null) {
         held.sender = message.sender();
         unsynced.add(held);
-        // In this order, an own batch leaves after the sync, with the acknowledgement.
+        // In this order, our own batch leaves after the sync, together with the acknowledgement.
         syncSoon();
         joiner.run();
       }
@@ -301,7 +306,10 @@ public final class Journal {
     }
   }
 
-  /** A node that lags may take a batch of an era that it has yet to reach. */
+  /**
+   * Whether to take a peer's batch. A node that lags may take one of an era that it has yet to
+   * reach.
+   */
   private boolean takes(Era era, Issuer issuer, JournalBatch batch) {
     return batch.epoch() == era.epoch()
         && batch.era() > sealed
@@ -420,7 +428,7 @@ public final class Journal {
     }
   }
 
-  /** After a failure the batches stay, for the next tick. */
+  /** Takes the outcome of a fold. After a failure the batches stay, for the next tick. */
   private void folded(
       Issuer issuer,
       List<Held> group,

@@ -56,7 +56,7 @@ final class JournalFiles {
    * Hands over the batches that may still be needed, in order, each with its record's number. Files
    * that are missing or damaged are made anew from what is left, unless the island counts on them.
    *
-   * @throws MalformedException if it does
+   * @throws MalformedException if the island counts on files that are missing or damaged
    */
   JournalFiles(Disk disk, long random, ObjLongConsumer<JournalBatch> needed) {
     this.disk = disk;

@@ -45,7 +45,10 @@ final class JournalScan {
     return scan;
   }
 
-  /** Another journal's numbers began elsewhere, and so lie far ahead or behind. */
+  /**
+   * Whether the records reach this number. Another journal's numbers began elsewhere, and so lie
+   * far ahead or behind.
+   */
   private boolean reaches(long number) {
     long ahead = entries.getLast().number - number;
     return ahead >= 0 && ahead < Integer.MAX_VALUE;
@@ -110,7 +113,10 @@ final class JournalScan {
     }
   }
 
-  /** Earlier laps have lower numbers, and no host knows one that it could put in a name. */
+  /**
+   * Looks for newer records past the end of a lap, which show damage. Earlier laps have lower
+   * numbers, and no host knows a number that it could put in a name.
+   */
   private void findLater(int file, ByteBuffer bytes, long newest) {
     for (int at = bytes.position(); fitsHeader(bytes, at); at++) {
       long ahead = bytes.getLong(at + JournalFiles.HEADER_BYTES) - newest;

@@ -105,7 +105,10 @@ final class Refetcher {
     return answer.status() == Answer.Status.MISS && !answer.missesTarget();
   }
 
-  /** A resolver's zone pushes junk out to make room, and asking for that again would undo it. */
+  /**
+   * Whether the name is in a resolver's zone. That pushes junk out to make room, which asking again
+   * would undo.
+   */
   private boolean mayHaveGivenWay(Name name) {
     Zone zone = replica.zones().snapshot().enclosing(name);
     return zone != null && Delegations.isResolvers(zone);

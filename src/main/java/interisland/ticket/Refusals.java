@@ -19,7 +19,7 @@ final class Refusals {
   /** The elapsed time at which each name's refusal lapses, the name read longest ago first. */
   private final SequencedMap<Name, Long> lapses = new LinkedHashMap<>();
 
-  /** A refusal that stands goes on standing while the name is asked for. */
+  /** Notes that a read has asked for the name again. A refusal that stands goes on standing. */
   synchronized void read(Name name) {
     lapses.putLast(name, lapse(name));
     if (lapses.size() > MAX_NAMES) {
@@ -35,7 +35,7 @@ final class Refusals {
     }
   }
 
-  /** A refusal from before a zone came or went may say nothing of its name now. */
+  /** Forgets every refusal, as one from before a zone came or went may no longer hold. */
   synchronized void zoneChanged() {
     lapses.clear();
   }

@@ -36,7 +36,7 @@ final class Repeats {
     this.replica = replica;
   }
 
-  /** By {@link TicketRequest#key}. */
+  /** The ticket with this {@link TicketRequest#key}, if it is remembered. */
   @Nullable Pending find(String key) {
     Known found = known.get(key);
     return found != null && found.holdsAt(replica.clock().now()) ? found.ticket : null;
@@ -54,7 +54,7 @@ final class Repeats {
     }
   }
 
-  /** The ticket is answered. */
+  /** Forgets a ticket that has been answered. */
   void forget(TicketRequest application) {
     if (!known.isEmpty()) {
       known.remove(application.key());

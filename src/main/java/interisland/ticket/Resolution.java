@@ -117,7 +117,7 @@ final class Resolution {
 
   void answer(Ticket ticket, boolean homeless) {
     ticketStore.answer(ticket, homeless, replica.elapsed());
-    // The read fence then keeps any node from calling it pending once another has shown it.
+    // The read fence then keeps any node from calling the ticket pending once another has shown it.
     replica.makeView();
     delivered.accept(ticket.application());
   }
@@ -147,7 +147,7 @@ final class Resolution {
     return new Fate(null, false);
   }
 
-  /** A reply counts as a use of its name, so for a while a pin would only cost a read. */
+  /** Whether a pin can be skipped: a recent reply counts as a use of its name. */
   private boolean isPinnedByItsReply(Answer answer, Wake wake) {
     return wake.arrival() == Arrival.REPLY
         && replica.time() - wake.at() < RECENT_MS

@@ -23,7 +23,7 @@ final class Standing {
     this.issued = issued;
   }
 
-  /** Any thread may call. */
+  /** Whether the ticket can no longer be lost. Any thread may call. */
   boolean covers(Ticket ticket) {
     return ticket.number() <= through;
   }

@@ -78,7 +78,7 @@ final class Tallies {
     return value == null || value.length > new ByteWriter().varint(get(owner)).size();
   }
 
-  /** Returns whether it was idle already. */
+  /** Marks the count as idle, and returns whether it was idle already. */
   boolean markIdle(byte[] owner) {
     if (isIdle(owner)) {
       return true;

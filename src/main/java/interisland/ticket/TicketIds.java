@@ -58,7 +58,7 @@ final class TicketIds {
         });
   }
 
-  /** For another loop. It is good until the next renewal. */
+  /** A copy for another loop. It is good until the next renewal. */
   TicketIds copy() {
     return new TicketIds(store, founding);
   }

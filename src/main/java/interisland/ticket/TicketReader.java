@@ -117,7 +117,10 @@ public final class TicketReader {
         why.getMessage() + ", so this gateway may lack the newest tickets; ask another");
   }
 
-  /** The ticket may be in the log or this node's journal, or rarely in the others' alone. */
+  /**
+   * Waits for a ticket that is not in the store. It may be in the log or this node's journal, or
+   * rarely in the other journals alone.
+   */
   private CompletableFuture<Collected> await(String id) {
     return tickets
         .catchUp()

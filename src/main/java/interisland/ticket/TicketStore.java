@@ -106,7 +106,10 @@ final class TicketStore {
     counts.flush();
   }
 
-  /** Any block stands for something, so only a stored ticket with this ID proves it real. */
+  /**
+   * The ticket with this ID, or null. Any block decrypts to something, so only a stored ticket
+   * proves an ID real.
+   */
   @Nullable Ticket find(String id) {
     for (byte[] block : ids.open(id).reversed()) {
       long number = ByteBuffer.wrap(block).getLong(Long.BYTES);
@@ -170,7 +173,10 @@ final class TicketStore {
             now));
   }
 
-  /** In this order, {@link #latest} on another thread never finds the ticket gone. */
+  /**
+   * Appends before it removes, so that {@link #latest} on another thread never finds the ticket
+   * gone.
+   */
   private void replace(Ticket pending, Ticket next) {
     append(next, ids.fingerprint(next.application()));
     waiting.remove(pending.place());
@@ -217,7 +223,10 @@ final class TicketStore {
     return page;
   }
 
-  /** Searches by halves, from an answer that has expired, since the oldest go first. */
+  /**
+   * The inbox's last expired place. The oldest go first, so it searches by halves from one that is
+   * known to have expired.
+   */
   private long lastExpired(byte[] inbox, long known, long through) {
     long gone = known;
     for (long kept = through + 1; kept - gone > 1; ) {

@@ -48,7 +48,10 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
 
-  /** The last tenth of the names is for addresses that have had less than a hundredth of it. */
+  /**
+   * The last tenth of the name limit is kept for addresses that have had less than a hundredth of
+   * that reserve.
+   */
   static final int RESERVE_DIVISOR = 10;
 
   private static final int RESERVE_SHARES = 100;
@@ -134,7 +137,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     return usedOwnSecret;
   }
 
-  /** A new secret needs a new era first. */
+  /** Issues tickets through the log. If this node has a new secret, it first begins a new era. */
   CompletableFuture<List<Issued>> issue(byte[] applications) {
     return unusedSecret() != null
         ? turnover.drain().thenComposeAsync(_ -> issue(applications), replica.loop())
@@ -414,7 +417,10 @@ public final class Tickets implements StateModule<TicketCommand> {
     return new Added(ticket, null);
   }
 
-  /** Null if there is room. Junk stays for weeks, so one host's must not take the last of it. */
+  /**
+   * Why the address may not ask for a further name, or null if it may. Junk stays for weeks, so one
+   * host's must not take the last of the room.
+   */
   private @Nullable String whyNoFurtherName(byte[] address) {
     long room = nameLimit - partials.names();
     if (room <= 0) {
@@ -465,7 +471,10 @@ public final class Tickets implements StateModule<TicketCommand> {
     }
   }
 
-  /** A ticket outlasts its era, or the next for its question would have the same ID. */
+  /**
+   * Tickets answered before this time may expire. A ticket outlasts its era, or the next for its
+   * question would have the same ID.
+   */
   private long expiresBefore(long elapsed) {
     Era era = loaded().eras.current();
     return Math.min(elapsed - KEEP_ANSWERED_MS, era.number() == 0 ? elapsed : era.openedAt());

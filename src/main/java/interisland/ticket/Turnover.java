@@ -43,7 +43,7 @@ final class Turnover {
     return (era.epoch() != replica.epoch() || !era.hasVoters(voters.get()));
   }
 
-  /** Null if the era is closed already. */
+  /** The command that closes the era, or null if it is closed already. */
   TicketCommand.@Nullable Close closing() {
     Era era = tickets.terms().era();
     return era.closing() != null && era.epoch() == replica.epoch()

@@ -93,7 +93,7 @@ final class Wakes {
     return nameFrom;
   }
 
-  /** With 0, the first name is done. */
+  /** Notes where to go on in the first name's tickets. With 0, that name is done. */
   void nameReached(long place) {
     changed |= place != nameFrom;
     nameFrom = place;
