@@ -74,7 +74,7 @@ final class Contents {
     return taken;
   }
 
-  /** For entries that went straight to the writer. */
+  /** Sets the summary, for entries that went straight to the writer. */
   void setSummary(Summary itsSummary) {
     size = itsSummary.size();
     cutLengths = itsSummary.cutLengths();

@@ -54,7 +54,7 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     return name.isWithin(apex) && read(name.wire(), 0, name.length(), name.hash(), into);
   }
 
-  /** For the writer alone, on its latest version. */
+  /** Finds the names with this tag. Only the writer may call, on its latest version. */
   void withTag(int tag, Namesakes into) {
     try {
       into.begin(apex, tag);
@@ -67,7 +67,7 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     }
   }
 
-  /** The order depends on the names alone, so it is the same on every node. */
+  /** The wanted names. Their order depends on the names alone, so it is the same on every node. */
   Iterable<Name> names(Predicate<Node> wanted) {
     return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
   }

@@ -39,7 +39,7 @@ public final class Namesakes {
     return count;
   }
 
-  /** Holds the name from its start. */
+  /** An array that starts with the name of this rank. */
   public byte[] name(int rank) {
     return listed == null ? found[rank].name : listed.names().get(rank).wire();
   }

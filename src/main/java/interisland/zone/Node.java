@@ -33,7 +33,7 @@ public final class Node {
   /** A partial replica knows that the name does not exist. */
   static final int ABSENT = 8;
 
-  /** This is no entry, but a {@link Patch}. No table holds one. */
+  /** Marks a {@link Patch}, which is no entry. No table holds one. */
   static final int PATCH = 64;
 
   private static final int PARENT = 16;

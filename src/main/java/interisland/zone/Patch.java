@@ -24,7 +24,7 @@ final class Patch {
 
   private Patch() {}
 
-  /** Gives the second entry itself, if that is no longer than its patch. */
+  /** The patch from one entry to the next, or {@code after} itself if that is no longer. */
   static Node between(byte[] before, Node after) {
     byte[] bytes = after.bytes();
     int size = after.recordsTo();

@@ -62,7 +62,7 @@ final class Shard {
   final int prefix;
   final long address;
 
-  /** Set by whichever thread saves or loads it. */
+  /** The file that holds this shard. Whichever thread saves or loads the shard sets it. */
   volatile LargeZoneFiles.@Nullable Base base;
 
   private final boolean secret;
@@ -81,7 +81,7 @@ final class Shard {
   private int end;
   private int deadBytes;
 
-  /** Leaves out those that it was loaded with, which are few. */
+  /** Counts the deleted entries, but for the few that the shard was loaded with. */
   private int deletedEntries;
 
   private long lastVersion = -1;
@@ -287,7 +287,9 @@ final class Shard {
     return word & offsetMask;
   }
 
-  /** Most entries end in the cache line after the one in which they start. */
+  /**
+   * An address in the cache line after the one in which an entry starts, where most entries end.
+   */
   long nextLineAddress(int offset) {
     return address + Math.min(offset + 60, capacity - 1);
   }
@@ -544,7 +546,10 @@ final class Shard {
     return true;
   }
 
-  /** Threads that race may each make a map, which only repeats some work. */
+  /**
+   * The cached reader of a large entry. Threads that race may each make a map, which only repeats
+   * some work.
+   */
   private LargeEntry large(long entry, int size) {
     Map<Long, LargeEntry> known = largeEntries;
     if (known == null) {

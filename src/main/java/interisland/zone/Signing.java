@@ -51,8 +51,8 @@ public final class Signing {
   }
 
   /**
-   * Reads the apex anew. Null if the SOA is not signed. The whole table is read only if there is no
-   * earlier one, which must have heard of every change.
+   * The signing data of a version, or null if its SOA is not signed. Given an {@code earlier} one,
+   * which must have heard of every change, it reads only the apex.
    */
   static @Nullable Signing of(NameTable table, @Nullable Signing earlier) {
     Name apex = table.apex();

@@ -149,7 +149,10 @@ final class SortedKeys {
         : pages(IntStream.range(0, next.size()).mapToObj(next::key).toList(), List.of());
   }
 
-  /** Most changes leave a child's first key, and then the keys here are shared. */
+  /**
+   * Puts pages in a child's place. Most changes keep the child's first key, and this page's keys
+   * are then shared.
+   */
   private List<SortedKeys> replace(int child, List<SortedKeys> pages) {
     if (pages.size() == 1 && hasAt(child, pages.getFirst().bytes, pages.getFirst().starts[1])) {
       SortedKeys[] next = children.clone();

@@ -155,7 +155,10 @@ final class TableZone implements Zone {
     return at;
   }
 
-  /** To a lookup, the owner of an NSEC3 record and no more does not exist (RFC 5155, 7.2.8). */
+  /**
+   * Whether the entry has only a signed NSEC3 set. To a lookup, such a name does not exist (RFC
+   * 5155, 7.2.8).
+   */
   private boolean isOnlyHash(Node entry) {
     return signing != null && entry.isOnlyHash();
   }

@@ -18,7 +18,10 @@ final class Tidier {
 
   private static final long CALM_BYTES = 1 << 20;
 
-  /** Little, since each 16 MiB of old blocks may call for a collection, which pauses lookups. */
+  /**
+   * A turn moves little, since each 16 MiB of old blocks may call for a collection, which pauses
+   * lookups.
+   */
   private static final long BYTES_A_TURN = 1 << 20;
 
   private final TableWriter writer;

@@ -30,7 +30,7 @@ final class WrittenEntries {
     }
   }
 
-  /** The later ones must not be used again. */
+  /** Appends the {@code later} entries, which must not be used again. */
   void addAll(WrittenEntries later) {
     if (!hasRoom(later.bytes)) {
       return;

@@ -77,7 +77,7 @@ public interface ZoneEditor {
 
   void advance(Name apex, Rr soa, Head head);
 
-  /** Sets all but {@link ZoneInfo#barred} and {@link ZoneInfo#unsound}. */
+  /** Sets a zone's info, but for {@link ZoneInfo#barred} and {@link ZoneInfo#unsound}. */
   void setInfo(Name apex, ZoneInfo info);
 
   void bar(Name apex, boolean barred);

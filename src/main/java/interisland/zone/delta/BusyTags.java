@@ -17,7 +17,7 @@ final class BusyTags {
   private static final int IDLE = 1;
   private static final int SHELVES = 19;
 
-  // A card is a tag, above a note, above how often it has come.
+  // A card packs, from the high bits down: a tag, a note, and how often the tag has come.
   private static final int NOTE_SHIFT = 16;
   private static final int TAG_SHIFT = 32;
   private static final int MAX_COUNT = 0xffff;
@@ -27,7 +27,10 @@ final class BusyTags {
 
   private static final int UNITS = 12;
 
-  /** The last so many on a shelf may be likelier, as a small zone's transactions come together. */
+  /**
+   * This many cards at the end of a shelf may be likelier, as a small zone's transactions come
+   * together.
+   */
   private static final int RECENT = 8;
 
   /** The memory is short, since the busy names climb from shelf to shelf. */
@@ -39,7 +42,7 @@ final class BusyTags {
   private final long[][] shelves = new long[SHELVES][0];
   private final int[] sizes = new int[SHELVES];
 
-  /** A writer's index from a tag to its spot, which is its shelf above its place. */
+  /** A writer's index from a tag to its spot, which packs its shelf above its place. */
   private final IntMap index = new IntMap();
 
   private int[] spots = new int[LEFT];
@@ -54,7 +57,10 @@ final class BusyTags {
     return spots;
   }
 
-  /** Codes that set, and takes it off the shelves until each tag is {@link #putBack}. */
+  /**
+   * Codes the set that is in the {@link #room}, and takes it off the shelves until each tag is
+   * {@link #putBack}.
+   */
   void code(RangeCoder coder, int count) {
     if (!coder.isReading()) {
       findSpots(count);
@@ -78,7 +84,7 @@ final class BusyTags {
     }
   }
 
-  /** The set's tags rise. */
+  /** One of the set's tags, which are in rising order. */
   int tag(int at) {
     return (int) (cards[at] >> TAG_SHIFT);
   }
@@ -102,7 +108,10 @@ final class BusyTags {
     shelve(coder, shelf, sizes[shelf]++, card);
   }
 
-  /** Of two names with one tag, only the first can take its card. */
+  /**
+   * Turns a writer's tags into sorted spots. Of two names with one tag, only the first can take its
+   * card.
+   */
   private void findSpots(int count) {
     for (int at = 0, last = -1; at < count; at++) {
       int tag = spots[at];
@@ -140,7 +149,7 @@ final class BusyTags {
     return from + coder.uniform(step - from, Math.min(unit, room - from));
   }
 
-  /** The shelf's last card fills the gap. */
+  /** Takes a card off its shelf. The shelf's last card fills the gap. */
   private long takeOff(RangeCoder coder, int shelf, int place) {
     if (shelf == UNKNOWN) {
       return (long) place << TAG_SHIFT;

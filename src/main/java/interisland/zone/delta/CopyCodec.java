@@ -55,7 +55,10 @@ public final class CopyCodec {
 
   private CopyCodec() {}
 
-  /** At least one part. Equal zones give equal parts. It sorts the names first, on the heap. */
+  /**
+   * Encodes a zone as one part or more. Equal zones give equal parts. It sorts the names first, on
+   * the heap.
+   */
   public static Iterator<byte[]> encode(Zone zone) {
     List<byte[]> keys = new ArrayList<>();
     for (RecordBatch batch : zone.recordsInAnyOrder()) {

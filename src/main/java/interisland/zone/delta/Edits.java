@@ -64,7 +64,7 @@ public final class Edits {
     return count;
   }
 
-  /** What the places below refer to. */
+  /** The array that the places below refer to. */
   public byte[] bytes() {
     return out.array();
   }
@@ -73,7 +73,7 @@ public final class Edits {
     return marks[edit * MARKS + NAME];
   }
 
-  /** Where the name ends too. */
+  /** Where the edit's deletions start, which is also where its name ends. */
   public int deletes(int edit) {
     return marks[edit * MARKS + DELETES];
   }

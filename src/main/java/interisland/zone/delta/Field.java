@@ -18,7 +18,7 @@ final class Field {
     return bytes.length - at;
   }
 
-  /** The byte so far ahead. */
+  /** The byte that is this far ahead. */
   int peek(int ahead) {
     require(ahead < remaining());
     return bytes[at + ahead] & 0xff;

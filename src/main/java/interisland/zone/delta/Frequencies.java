@@ -64,7 +64,7 @@ final class Frequencies {
     return this;
   }
 
-  /** As the methods of {@link RangeCoder}. */
+  /** Writes or reads a symbol, as the methods of {@link RangeCoder} do. */
   int code(RangeCoder coder, int value) {
     int levels = given;
     given = 0;

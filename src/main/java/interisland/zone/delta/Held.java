@@ -7,7 +7,7 @@ import interisland.zone.Namesakes;
 public interface Held {
   Rr soa();
 
-  /** The result lasts until the next call. */
+  /** The names with this tag. The result lasts until the next call. */
   Namesakes withTag(int tag);
 
   /** A hint that the first of these tags will soon be asked for. */

@@ -8,7 +8,7 @@ import interisland.base.codec.MalformedException;
 import java.util.function.BiFunction;
 
 /**
- * Columns that are each plain or through zstd. A copy has only such, since the time to read it
+ * Columns that are each plain or through zstd. A copy uses no other kind, since the time to read it
  * counts for more than its size. A {@link Series} has them where no model is shorter.
  */
 final class PackedColumns {
@@ -39,7 +39,7 @@ final class PackedColumns {
     return shorter(plain, compress(column, plain));
   }
 
-  /** In a tenth of the time, and up to a tenth longer. */
+  /** Packs a column in a tenth of the usual time. The result is up to a tenth longer. */
   static byte[] packQuickly(byte[] plain) {
     return packAt(QUICK_LEVEL, plain);
   }

@@ -41,7 +41,7 @@ final class RangeCoder {
     return new RangeCoder(false, new byte[0]);
   }
 
-  /** Any bytes read as some values. */
+  /** Makes a reader. It cannot detect damage, as any bytes decode to some values. */
   static RangeCoder reader(byte[] bytes) {
     RangeCoder coder = new RangeCoder(true, bytes);
     for (int i = 0; i < WIDTH / Byte.SIZE; i++) {

@@ -39,7 +39,7 @@ public final class Series {
   private int modelledBytes;
   private boolean open = true;
 
-  /** How many segments it has had. */
+  /** How many segments the series has had. */
   public int length() {
     return length;
   }
@@ -154,7 +154,10 @@ public final class Series {
     }
   }
 
-  /** Fails on what the model does not expect, such as TXT data that is not made of strings. */
+  /**
+   * Writes a group by its model. Returns false on what the model does not expect, such as TXT data
+   * that is not made of strings.
+   */
   private boolean write(int group, byte[][] fields, ByteWriter out) {
     try {
       RangeCoder coder = RangeCoder.writer();

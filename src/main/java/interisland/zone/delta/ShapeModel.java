@@ -102,7 +102,10 @@ final class ShapeModel implements Model {
       }
     }
 
-    /** A tag's note is its last counts, above the kind of its last addition. */
+    /**
+     * Codes one held name's edit. Its tag's note packs its last counts above the kind of its last
+     * addition.
+     */
     private void heldName(int at, int among) {
       int note = tags.note(at);
       int both = counts.code(coder, countTable.given(~(note << 4 | among)).given(0));
@@ -115,7 +118,7 @@ final class ShapeModel implements Model {
       tags.putBack(coder, at, both << 8 | (adds == 0 ? note & 0xff : 1 + (kind & 0x1f)), adds == 0);
     }
 
-    /** Gives the kind of the last. */
+    /** Codes a name's additions, and returns the kind of the last. */
     private int additions(int count, int shape, int kindBefore) {
       int kind = NO_KIND;
       for (int left = count; left > 0; left--) {

@@ -193,7 +193,10 @@ final class Entries {
     return count;
   }
 
-  /** Blanks, quotes and parentheses all come before the asterisk. */
+  /**
+   * Whether a byte can only go on with a word. In ASCII, blanks, quotes and parentheses all come
+   * before the asterisk.
+   */
   private static boolean isPlain(byte next) {
     return next >= '*' && next <= '~' && next != ';' && next != '\\';
   }

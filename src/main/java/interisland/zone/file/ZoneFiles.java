@@ -39,7 +39,10 @@ public final class ZoneFiles {
     return read(file, null);
   }
 
-  /** The origin is for a file that names none, as is usual where a server's config does. */
+  /**
+   * Reads a zone file. {@code origin} is for a file that names none, as is usual where a server's
+   * config does.
+   */
   public static Zone read(Path file, @Nullable Name origin) {
     return read(file, origin, LOG::warn);
   }

@@ -21,7 +21,10 @@ final class Extent {
   long oldest;
   long oldestBytes;
 
-  /** As stored, it may be behind the last {@link Header}'s, but is 0 only if there is none. */
+  /**
+   * The size of the whole history. The stored value may lag the last {@link Header}'s, but is 0
+   * only if there is no header.
+   */
   long bytes;
 
   /** Whether every serial has been one more than the last. */

@@ -44,7 +44,9 @@ final class History {
   static final int BLOCKS = Keyspace.FILED;
   static final int PIECES = Keyspace.FILED + 1;
 
-  /** Surcharges only guide a sender, so it does no harm that an earlier version wrote none. */
+  /**
+   * The table of {@link Steps#surcharges}. They only guide a sender, so a history may lack them.
+   */
   static final int SURCHARGES = 4;
 
   private static final int RETENTION = 5;
@@ -323,7 +325,10 @@ final class History {
     }
   }
 
-  /** A scan is dear among the keys just deleted, so one serves many releases. */
+  /**
+   * The oldest block that is kept. A scan is slow among the keys just deleted, so one scan serves
+   * many releases.
+   */
   private Extent.@Nullable Span oldestBlock(Name apex, Extent extent) {
     Queue<Extent.Span> blocks = extent.oldestBlocks;
     if (blocks.isEmpty()) {

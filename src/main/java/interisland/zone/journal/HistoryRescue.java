@@ -52,7 +52,10 @@ public final class HistoryRescue {
     }
   }
 
-  /** The pieces of a transaction that is under way are no history, and must stay. */
+  /**
+   * Starts a zone's history at its head. The pieces of a transaction that is under way are no
+   * history, and must stay.
+   */
   private static void startAtHead(Store damaged, Zone zone, Store fresh) {
     byte[] key = History.key(History.EXTENTS, zone.apex()).toBytes();
     Extent extent = new Extent();

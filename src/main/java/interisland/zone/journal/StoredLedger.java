@@ -34,7 +34,6 @@ public final class StoredLedger implements Ledger {
 
   private final List<Listener> listeners = new ArrayList<>();
 
-  /** A ledger that keeps to the island's format. */
   public StoredLedger(Store store, ZoneEditor zones) {
     this.zones = zones;
     this.history = new History(store, this::whole);

@@ -67,7 +67,10 @@ final class ChainStep {
     return selected != NOTHING;
   }
 
-  /** Signatures alone cannot be validated, so they are taken only if there is nothing else. */
+  /**
+   * The type to give for ANY. Signatures alone cannot be validated, so they are taken only if there
+   * is nothing else.
+   */
   private int firstType() {
     byte[] bytes = node.bytes();
     for (int at = node.recordsFrom(); at < node.recordsTo(); at = Records.next(bytes, at)) {

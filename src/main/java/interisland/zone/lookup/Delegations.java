@@ -43,7 +43,10 @@ public final class Delegations {
     return claim != null && claim.suffix().equals(name);
   }
 
-  /** A root zone that has had no reply yet may be a resolver's. */
+  /**
+   * The root zone that resolves this zone's delegated names, if any. One that has had no reply yet
+   * may be a resolver's.
+   */
   static @Nullable Zone resolverOf(Zones zones, Zone zone, Name name) {
     Zone root = zone.apex().isRoot() ? null : zones.get(Name.ROOT);
     if (root == null

@@ -64,9 +64,9 @@ public final class Overrides {
   }
 
   /**
-   * The SOA for the denial of a type at an overridden name. A resolver rejects one from beside the
-   * name, so it is that of the zone around it, or else is made up at the name itself. So it is in a
-   * resolver's zone, whose apex may lie above the zone that the client forwards.
+   * The SOA for the denial of a type at an overridden name. A resolver rejects an SOA from beside
+   * the name, so this is the enclosing zone's, or else one made up at the name itself. It is made
+   * up in a resolver's zone too, whose apex may lie above the zone that the client forwards.
    */
   public static Rr denial(Zones zones, Name name) {
     Zone around = zones.enclosing(name);

@@ -100,7 +100,10 @@ public final class ProvedVerdicts {
     return zone.at(owner).stream().filter(record -> Admission.covered(record) == type).toList();
   }
 
-  /** A record too large to wrap would fit in no reply either. */
+  /**
+   * A sink that wraps records as proofs. It drops one too large to wrap, which would fit in no
+   * reply either.
+   */
   private static RecordSink into(List<Rr> records, Name holder, byte purpose) {
     return (owner, ownerFrom, ownerTo, type, ttl, data, from, to) -> {
       ByteWriter out = new ByteWriter().u8(purpose).raw(owner, ownerFrom, ownerTo - ownerFrom);

@@ -230,8 +230,8 @@ public final class Responder {
   }
 
   /**
-   * Of all replies that prove nothing about a DS set, only one without EDNS has systemd-resolved
-   * stop validating.
+   * Whether a validator asks for a DS set. Of all replies that prove nothing about one, only a
+   * reply without EDNS makes systemd-resolved stop validating.
    */
   private static boolean isValidatorsDs(Query query) {
     return query.dnssecOk && query.type == Type.DS;
@@ -247,7 +247,10 @@ public final class Responder {
     return staleText;
   }
 
-  /** The gateway completes chains and fetches names, which is what a host means by recursion. */
+  /**
+   * The RA flag, if recursion was asked for. The gateway completes chains and fetches names, which
+   * is what a host means by recursion.
+   */
   private static int available(Query query) {
     return (query.flags & Query.RD) == 0 ? 0 : ResponseWriter.RA;
   }

@@ -27,7 +27,9 @@ final class ResponseWriter implements RecordSink {
   private static final int FIRST_COUNT_AT = 6;
   private static final int PACKED_SOAS = 256;
 
-  /** The count of targets until a name needs them. Most replies have no such name. */
+  /**
+   * Stands for the count of targets until a name needs them listed. Most replies have no such name.
+   */
   private static final int UNLISTED = -1;
 
   /** Room past the limit for a record's owner and fields, or for an OPT with its options. */

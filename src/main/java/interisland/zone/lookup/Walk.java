@@ -89,7 +89,7 @@ final class Walk {
     prefetched = proof;
   }
 
-  /** The zone around the name may be given, to save finding it again. */
+  /** Sets the name to look up. The zone around it may be given, to save finding that again. */
   void ask(byte[] name, int length, long hash, @Nullable Zone around) {
     aroundFirst = around;
     System.arraycopy(name, 0, first.name, 0, length);
@@ -157,8 +157,9 @@ final class Walk {
   }
 
   /**
-   * A forwarder rejects a denial whose SOA is above the domain that it forwards. A resolver's zone
-   * spans many real zones, so its SOA is put at the denied name, or for a DS set just above it.
+   * Where the owner of a denial's SOA starts. A forwarder rejects a denial whose SOA is above the
+   * domain that it forwards. A resolver's zone spans many real zones, so its SOA is put at the
+   * denied name, or for a DS set just above it.
    */
   private int denialFrom(int type) {
     Rr soa = denial();
@@ -415,8 +416,8 @@ final class Walk {
   }
 
   /**
-   * A DS set belongs to the parent's side of a cut, so the child answers only if there is known to
-   * be no cut.
+   * The zone that answers a name. A DS set belongs to the parent's side of a cut, so the child
+   * answers only if there is known to be no cut.
    */
   private @Nullable Zone zoneFor(Zones zones, ChainStep link, int type) {
     Zone zone =
@@ -497,7 +498,10 @@ final class Walk {
     }
   }
 
-  /** A resolver that does not know the delegating zone denies every name, so that is no answer. */
+  /**
+   * Reads a delegated name from the resolver's zone. A resolver that does not know the delegating
+   * zone denies every name, so its denial is no answer.
+   */
   private @Nullable Status resolveBelowCut(
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Zone resolver = Delegations.resolverOf(zones, zone, link.toName());
