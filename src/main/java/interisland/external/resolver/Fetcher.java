@@ -37,7 +37,10 @@ final class Fetcher {
 
   private static final int FAILURES_AN_ALARM = 5;
 
-  /** Sound names may all be idle, so one is tried before broken names raise the alarm. */
+  /**
+   * After this many failures in a row, a sound name is tried. Sound names may all be idle, and
+   * broken ones alone must not raise the alarm.
+   */
   private static final int FAILURES_A_PROBE = 3;
 
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
@@ -62,7 +65,10 @@ final class Fetcher {
     }
   }
 
-  /** The sound replies of a look that began then. They stand until the name is due again. */
+  /**
+   * The sound replies of a look that began at {@code beganAt}. They stand until the name is due
+   * again.
+   */
   private record Replies(Map<Integer, Inquiry.Part> parts, long beganAt, long until) {}
 
   /**
@@ -98,7 +104,7 @@ final class Fetcher {
   /** The name that last had a sound reply for every type. */
   private @Nullable Name lastSound;
 
-  /** The number under which its commands count. */
+  /** The number of the {@link OutsideCommand.Lead} under which this fetcher's commands count. */
   private final long lead;
 
   private long successes;
@@ -182,7 +188,10 @@ final class Fetcher {
     windows.forEach(QueryWindow::close);
   }
 
-  /** What was confirmed by a clock that has since been set back is old until it is seen again. */
+  /**
+   * Backdates what a clock confirmed before it was set back, so that it is old until it is seen
+   * again.
+   */
   private void mendDates() {
     long now = replica.clock().now();
     for (Name name : confirmations.after(now + AgreedTime.TOLERANCE_MS)) {
@@ -288,7 +297,8 @@ final class Fetcher {
   }
 
   /**
-   * What comes of one look at a name. Whatever the resolver said was so when it began, or later.
+   * What comes of one look at a name. Whatever the resolver said was so when the look began, or
+   * later.
    */
   private final class Look {
     private final Name name;
@@ -297,7 +307,10 @@ final class Fetcher {
     private final long beganAt;
     private final long successesAtStart;
 
-    /** False if it repeated only the types that had failed, which says nothing of the resolver. */
+    /**
+     * False if the look repeated only the types that had failed, which says nothing of the
+     * resolver.
+     */
     private final boolean askedAll;
 
     /** See {@link Fetcher#isExtra}. */
@@ -334,7 +347,8 @@ final class Fetcher {
             : fail(firstFailure(finding));
       }
       if (finding.stale()) {
-        // Many resolvers give an expired answer while they refresh, so only a second is trouble.
+        // Many resolvers give an expired answer while they refresh, so only the second such answer
+        // counts as a failure.
         return entry.isSound()
             ? store(Renewal.unchanged(name, held), retry())
             : fail(Inquiry.EXPIRED);
@@ -430,7 +444,10 @@ final class Fetcher {
       return held == null ? failNew() : store(Renewal.unchanged(name, held), retry());
     }
 
-    /** A name that has no verdict has nothing to lose, and tickets that must end. */
+    /**
+     * Handles the failure of a name with no verdict yet, which has nothing to lose and tickets that
+     * must end.
+     */
     private CompletableFuture<Agenda.Next> failNew() {
       confirmations.remove(name);
       long now = replica.clock().elapsed();
@@ -450,7 +467,10 @@ final class Fetcher {
       return CompletableFuture.completedFuture(retry());
     }
 
-    /** What earlier leaders saw counts too. The log's elapsed time may have lagged a little. */
+    /**
+     * Since when the name has failed, under earlier leaders too. The log's elapsed time may have
+     * lagged a little.
+     */
     private long failingSince(long now) {
       Long stored = entry.failingSinceElapsed();
       return stored == null

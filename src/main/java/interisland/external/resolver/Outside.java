@@ -240,7 +240,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       }
       return !entry.abandoned();
     }
-    // The heavy give way to each other too, so that a site behind one resolver gets new names.
+    // Heavy names give way to each other too, so that a site behind one resolver gets new names.
     if (zone.size() >= way(apex).maxNames()
         && !(turn != null
             && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
@@ -262,7 +262,10 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     trimming.lead();
   }
 
-  /** Trimming is a command of its own, since a reply is being written when a name is wanted. */
+  /**
+   * The trim that is due, if any. It is a command of its own, since a reply is being written when a
+   * name is wanted.
+   */
   private @Nullable OutsideCommand nextTrim() {
     for (OutsideZone zone : zones.values()) {
       if (zone.size() > way(zone.apex).maxNames() && !zone.isAtCeiling()) {
@@ -319,7 +322,10 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         });
   }
 
-  /** The leader's lookups begin again, as they too remember times by the old clock. */
+  /**
+   * Corrects the zones' times after the clock was set back. The leader's lookups begin again, as
+   * they too remember old times.
+   */
   @Override
   public void setBack(SetBack step) {
     if (!zones.isEmpty()) {
@@ -422,7 +428,10 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return true;
   }
 
-  /** An alias is of no use without the names that it leads to, so they weigh no more than it. */
+  /**
+   * Wants the names that an alias leads to. It is of no use without them, so they weigh no more
+   * than it.
+   */
   private void wantTargets(Name alias, int weight) {
     List<Name> chain = partials.lookUp(alias, Type.A).chain();
     if (weight < Turn.HEAVIEST) {

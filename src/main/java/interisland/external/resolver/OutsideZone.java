@@ -109,7 +109,7 @@ final class OutsideZone {
     beginTiming();
   }
 
-  /** Gives the zone a time of confirmation, unless a failure has. */
+  /** Gives the zone a time of confirmation, unless it has one. */
   void beginTiming() {
     if (zone().info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       confirm(replica.time());

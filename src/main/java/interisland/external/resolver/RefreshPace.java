@@ -37,7 +37,10 @@ final class RefreshPace {
     mostMs = Math.max(leastMs, boundMs / 4);
   }
 
-  /** The pause after a look that began then. A name that is new here counts as just used. */
+  /**
+   * The pause after a look that began at {@code lookedAt}. A name that is new here counts as just
+   * used.
+   */
   long pauseMs(Name name, long ttlS, long lookedAt) {
     Use use = uses.computeIfAbsent(name, _ -> new Use(lookedAt));
     long byTtl = Math.clamp(1000 * ttlS, leastMs, mostMs);

@@ -80,7 +80,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return times.containsKey(Verdict.EVERY_TYPE);
   }
 
-  /** Gives each such part this time. */
+  /** Gives this time to each unconfirmed part that has none of its own. */
   Renewal apart(long confirmedAt) {
     Map<Integer, Long> all = new TreeMap<>(times);
     unconfirmed.forEach(type -> all.putIfAbsent(type, confirmedAt));
@@ -105,7 +105,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return times;
   }
 
-  /** None for an alias. */
+  /** The types that a verdict lists as known. An alias lists none. */
   private static SortedSet<Integer> knownTypes(Verdict verdict) {
     SortedSet<Integer> types = new TreeSet<>();
     for (Rr record : verdict.records()) {

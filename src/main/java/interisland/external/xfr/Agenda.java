@@ -15,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
  * replicated. The state loop owns it.
  */
 public final class Agenda {
-  /** Goes before what a timer made due, apart from any share of theirs. */
+  /**
+   * The time that makes a name due at once. It goes before the timers, apart from any share of
+   * theirs.
+   */
   public static final long AT_ONCE = 0;
 
   /** Times up to this are long past, and only rank what is due at once. */

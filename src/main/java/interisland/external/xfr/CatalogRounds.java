@@ -57,7 +57,10 @@ final class CatalogRounds {
     return next.over;
   }
 
-  /** A failure of its primary counts too, so that a silent one holds up no other's catalog. */
+  /**
+   * Notes that a catalog was checked. A failed check counts too, so that a silent primary holds up
+   * no other catalog.
+   */
   void checked(Name catalog, long beganAt, boolean replied) {
     if (wait != null && beganAt > wait.since) {
       wait.unread.remove(catalog);
@@ -78,7 +81,7 @@ final class CatalogRounds {
     }
   }
 
-  /** The lead has changed, so the checks that were asked for may never come. */
+  /** Fails the wait once the lead has changed, as the checks that were asked for may never come. */
   void abandon() {
     if (wait != null) {
       wait.over.completeExceptionally(FollowedZones.overtaken());

@@ -231,7 +231,9 @@ final class Check {
         });
   }
 
-  /** If an audit finds no difference, it needs no command of its own. */
+  /**
+   * Takes the primary's whole copy. An audit that finds no difference needs no command of its own.
+   */
   private CompletableFuture<Boolean> adopt(Zone theirs, boolean audit) {
     if (source.catalog()) {
       return inBackground(() -> CatalogZone.members(theirs, source))
@@ -310,7 +312,9 @@ final class Check {
         .thenCompose(this::proposeInTurn);
   }
 
-  /** A few deltas, or a part of one, to a command, so that other commands pass between them. */
+  /**
+   * Puts a few deltas, or a part of one, in each command, so that other commands pass between them.
+   */
   private List<UpstreamCommand> commands(int from, List<Delta> deltas, @Nullable Zone ours) {
     List<UpstreamCommand> commands = new ArrayList<>();
     Weigher weigher = new Weigher();

@@ -133,8 +133,8 @@ final class Departures {
   }
 
   /**
-   * Forgets a catalog. Its newcomers stay so, as they stay followed and the catalog may be followed
-   * again.
+   * Forgets a catalog. Its newcomers remain newcomers, as they stay followed and the catalog may be
+   * followed again.
    */
   void forget(Name catalog) {
     put(catalog, NOTHING);

@@ -133,7 +133,8 @@ final class FollowedZones {
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
       }
-      // Before `resume` the order is taken for a repeat, after which no ceiling bound the zone.
+      // Before `resume`, the order is taken to repeat a forgotten one, after which no ceiling bound
+      // the zone.
       boolean repeated = old == null && zone.info().barred();
       if (repeated) {
         markRestored(zone.apex());
@@ -166,7 +167,8 @@ final class FollowedZones {
     if (zone != null && drop) {
       serials.end(zone);
     } else if (zone != null && zone.info().behind() && !zone.info().barred()) {
-      // Before `resume` the order is taken for a repeat, after which the ceiling bound the zone.
+      // A barred zone is let through: before `resume`, the order is taken to repeat a forgotten
+      // one, after which the ceiling bound the zone.
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no primary has confirmed %s since the restore, so clients may have seen a later serial. Accept that with `interisland rewind %1$s`, or give --drop"

@@ -67,7 +67,9 @@ final class IxfrAdmission {
     return deltas;
   }
 
-  /** No delta follows, so each name's records are let go once they are judged. */
+  /**
+   * Judges the last delta. None follows, so each name's records are let go once they are judged.
+   */
   private void admitLast(Delta delta) {
     Map<Name, List<Rr>> deletes = byOwner(delta.deletes());
     Consumer<Name> delete =

@@ -112,7 +112,10 @@ public final class Notifier {
     }
   }
 
-  /** What changed while this node was not listening is unknown, so it starts with every zone. */
+  /**
+   * Makes a secondary's agenda with every zone due, as what changed while this node was not
+   * listening is unknown.
+   */
   private Agenda begin(Secondary secondary) {
     Agenda agenda =
         new Agenda(
@@ -166,7 +169,10 @@ public final class Notifier {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** The log has a copy of the key, whose secret may since have changed in the secrets file. */
+  /**
+   * The server with its key as the secrets file has it now, since the log's copy may be out of
+   * date.
+   */
   private Server withPresentKey(Server server) {
     return server.tsig().flatMap(key -> access.key(key.name())).map(server::withKey).orElse(server);
   }

@@ -202,7 +202,7 @@ public final class Refresher implements Notifications {
             replica.loop());
   }
 
-  /** Each primary has its own agenda, so that a silent one holds up no other. */
+  /** Schedules a check. Each primary has its own agenda, so that a silent one holds up no other. */
   private void schedule(Source source, long at) {
     if (leadingSince >= 0) {
       agendas

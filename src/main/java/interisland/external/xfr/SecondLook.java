@@ -89,7 +89,10 @@ final class SecondLook {
         replica.loop());
   }
 
-  /** Gives whether the catalog has changed. So has another that fails, since that may take long. */
+  /**
+   * Gives whether the catalog has changed. Another catalog that fails counts as changed, since
+   * failing may take long.
+   */
   private CompletableFuture<Boolean> look(Source catalog) {
     return requireNonNull(read.get(catalog))
         .map(soa -> soas.ask(catalog.primary(), soa).thenApply(soa::sameData))

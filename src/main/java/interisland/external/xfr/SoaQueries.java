@@ -15,8 +15,8 @@ import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 /**
- * Learns a primary's SOA by whatever a transfer needs, which is neither UDP nor leave to query. Any
- * thread may call.
+ * Learns a primary's SOA with only what a transfer needs, so it works without UDP and without
+ * permission to query. Any thread may call.
  */
 final class SoaQueries {
   final DnsClient client;
@@ -36,7 +36,10 @@ final class SoaQueries {
     return query;
   }
 
-  /** If the query is refused, the SOA is the one that opens an IXFR from ours. */
+  /**
+   * Asks for the primary's SOA. If the query is refused, it takes the SOA that opens an IXFR from
+   * ours.
+   */
   CompletableFuture<Rr> ask(Server primary, Rr held) {
     return failover.ask(primary, address -> askAt(address, held));
   }

@@ -85,7 +85,10 @@ public final class SocketDialer implements Dialer {
     return null;
   }
 
-  /** A large transfer is seconds of parsing, which would keep other virtual threads waiting. */
+  /**
+   * Uses a platform thread: a large transfer is seconds of parsing, which would keep other virtual
+   * threads waiting.
+   */
   @Override
   public CompletableFuture<?> overTcp(Server server, byte[] request, Predicate<byte[]> reader) {
     return on(

@@ -434,7 +434,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     }
   }
 
-  /** A zone that another catalog lists passes to that one, and is served throughout. */
+  /**
+   * Drops a member that has left a catalog. If another catalog lists it, it passes to that one, and
+   * is served throughout.
+   */
   private void release(Name apex, Name catalog) {
     Source heir = ignored.at(apex).stream().findFirst().orElse(null);
     if (heir == null || foreign(apex) != null) {
@@ -474,7 +477,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.set(standing.source, null);
   }
 
-  /** A report may be overtaken by a later check that made a command of its own. */
+  /** Notes a failed check, unless a later check has confirmed the zone meanwhile. */
   private void fail(Failed failed) {
     Source source = sources.get(failed.apex());
     if (source != null
@@ -489,7 +492,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     }
   }
 
-  /** A confirmation in the future was timed by a wrong clock, and must not outrank later news. */
+  /**
+   * The time of the last confirmation, or 0 if a wrong clock put it in the future, where it would
+   * outrank later news.
+   */
   private long lastConfirmed(Standing standing) {
     return standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
   }

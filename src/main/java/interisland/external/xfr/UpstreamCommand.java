@@ -23,9 +23,9 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   record Unfollow(Name apex, boolean drop) implements UpstreamCommand {}
 
   /**
-   * Leave to show these zones at an older serial: that of a primary that is behind, or else that of
-   * the backup. A pattern that is a catalog's own name also confirms a removal that is held. It
-   * gives the zones that it concerns.
+   * Permission to show these zones at an older serial: that of a primary that is behind, or else
+   * that of the backup. A pattern that is a catalog's own name also confirms a removal that is
+   * held. It gives the zones that it concerns.
    */
   record Rewind(List<ZonePattern> zones) implements UpstreamCommand {}
 
