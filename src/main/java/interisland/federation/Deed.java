@@ -15,7 +15,10 @@ public record Deed(Name suffix, long generation, long since, String holder, Stri
   /** The holder of a suffix whose island was removed, and the giver of one that was vacant. */
   public static final String NOBODY = "";
 
-  /** Two authorities may choose one generation, and after a rollback two islands may sign it. */
+  /**
+   * Orders deeds, oldest first. It breaks ties, as two authorities may choose one generation, and
+   * after a rollback two islands may sign it.
+   */
   static final Comparator<Deed> BY_AGE =
       Comparator.comparingLong(Deed::generation)
           .thenComparing(Deed::holder)

@@ -149,7 +149,7 @@ public record Federation(
                     .map(suffix -> Deed.first(suffix, party.name())));
   }
 
-  /** As {@link #requireOrigin(Name, String)} for a command, as the island's format has it. */
+  /** As {@link #requireOrigin(Name, String)}, for the island that applies a command. */
   public void requireOrigin(Name apex, StateContext replica) {
     requireOrigin(apex, replica.island());
   }

@@ -76,7 +76,7 @@ public record Contact(
         from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, bytes);
   }
 
-  /** Why no plan may hold it, or nothing. Every contact from outside must pass this. */
+  /** Why no plan may hold this contact, or nothing. Every contact from outside must pass this. */
   public Optional<String> fault() {
     if (from.equals(to)) {
       return Optional.of("it must join two parties");

@@ -112,7 +112,7 @@ final class Direction {
         + (lastEnd(contact) == Contact.FOR_EVER ? 0 : ENDING_PENALTY_MS);
   }
 
-  /** A time by which all of its windows have ended. */
+  /** A time by which all of a contact's windows have ended. */
   private static long lastEnd(Contact contact) {
     if (contact.everyMs() <= 0) {
       return contact.endMs();

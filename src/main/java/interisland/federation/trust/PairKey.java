@@ -22,7 +22,7 @@ final class PairKey {
   static final int SIV_BYTES = 16;
   static final int TAG_BYTES = 8;
 
-  /** Looking one up costs several times what a packet's encryption does. */
+  /** Kept for each thread, as looking a cipher up costs more than encrypting a packet. */
   private static final ThreadLocal<Cipher> CIPHERS = ThreadLocal.withInitial(PairKey::newCipher);
 
   private final SecretKeySpec cipherKey;

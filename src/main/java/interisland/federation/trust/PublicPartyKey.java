@@ -50,7 +50,7 @@ public final class PublicPartyKey {
 
   @Override
   public int hashCode() {
-    return id; // it is asked for at each datagram
+    return id; // cheap, as every datagram needs the hash code
   }
 
   @Override
