@@ -18,7 +18,10 @@ final class DataReader {
   private final boolean inMessage;
   private int at;
 
-  /** The canonical form up to the last name that had another, or null if none has had. */
+  /**
+   * The data in canonical form, up to the last name that had to be rewritten. Null if none had to
+   * be.
+   */
   private @Nullable ByteWriter rewritten;
 
   /** Where the bytes start that follow that name, and are canonical as they are. */
@@ -86,7 +89,7 @@ final class DataReader {
     return Arrays.copyOfRange(bytes, from, at);
   }
 
-  /** Returns where the bytes start. */
+  /** Skips this many bytes, and returns where they start. */
   private int pass(int length) {
     require(length <= end - at, "it ends too soon");
 

@@ -68,14 +68,16 @@ record Field(
       new Field(
           (in, out) -> out.raw(Words.address(in.next(), Address.IPv6)), in -> address(in.take(16)));
 
-  /** In the types whose names DNSSEC puts in lower case (RFC 4034, 6.2, and RFC 6840, 5.1). */
+  /**
+   * A name, in the types whose names DNSSEC puts in lower case (RFC 4034, 6.2, and RFC 6840, 5.1).
+   */
   static final Field NAME =
       new Field(
           (in, out) -> out.raw(in.nextName().toWireCanonical()),
           in -> Name.adopt(in.name(_ -> 0)).toString(),
           in -> in.name(_ -> 0));
 
-  /** In all other types, where a signature covers the name's case. */
+  /** A name in any other type, where a signature covers its case. */
   static final Field CASED_NAME =
       new Field(
           (in, out) -> out.raw(in.nextName().toWire()),

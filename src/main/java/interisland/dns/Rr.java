@@ -71,7 +71,7 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
     return type == other.type && Arrays.equals(data, other.data) && owner.equals(other.owner);
   }
 
-  /** For data from a client, whose names may be in any case. */
+  /** The record in canonical form, for data from a client, whose names may be in any case. */
   public Rr canonical() {
     return new Rr(owner, type, ttl, Rdata.canonical(type, data));
   }
@@ -88,7 +88,7 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
     return this;
   }
 
-  /** For an SOA. dnsjava refuses or alters some sound records of other types. */
+  /** Use it only for an SOA, as dnsjava refuses or alters some sound records of other types. */
   public org.xbill.DNS.Record toDnsjava() {
     org.xbill.DNS.Record record =
         org.xbill.DNS.Record.newRecord(owner.toDnsjava(), type, DClass.IN, ttl, data);

@@ -22,7 +22,10 @@ public interface SignedRequests {
       return overTcp();
     }
 
-    /** Sends one message without blocking. Ends when it has left, or fails if the client has. */
+    /**
+     * Sends one message without blocking. Ends when the message has left, or fails if the client is
+     * gone.
+     */
     CompletableFuture<?> send(byte[] message);
 
     /**
