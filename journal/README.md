@@ -148,10 +148,12 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [idle-sites](idle-sites.md) | what an idle site writes to its device, and what wakes it |
 | [small-sites](small-sites.md) | an idle gateway's writes and wake-ups, and its memory on a small machine |
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
 | [footprint](footprint.md) | an idle node's memory |
+| [peaks-of-a-drain](peaks-of-a-drain.md) | a drain's memory and writes by kind, and a whole island's restart |
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
 | [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
 | [health](health.md) | one judgement of an island's health |
@@ -165,6 +167,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
 | [checking-excerpts-and-votes](checking-excerpts-and-votes.md) | a second look at excerpts of the directory, votes to skip, refills and the stopwatch |
 | [checking-fleets-and-sites](checking-fleets-and-sites.md) | a second look at local zones, shared changes, plan differences and the operator's new commands |
+| [checking-pages-coder-and-papers](checking-pages-coder-and-papers.md) | a second look at tickets in pages, drafts, the coder and AF_XDP, and files that were never compared with their deed |
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
@@ -608,6 +611,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move-goes-below-local-serial` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `orders-quote-a-body` | fixed | [notes](checking-fleets-and-sites.md#mended) |
 | `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
+| `late-papers-check-no-file` | fixed | [notes](checking-pages-coder-and-papers.md#the-loss) |
+| `damaged-key-id-blames-the-keys` | open | [notes](checking-pages-coder-and-papers.md#a-false-alarm) |
 | `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
 | `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
@@ -618,6 +623,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `recorded-bundle-takes-a-session` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `stopped-gateway-refuses-late` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |
