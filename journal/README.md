@@ -130,6 +130,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [catch-up-bytes](catch-up-bytes.md) | every second of catch-up; repair from the start; framing |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
+| [last-seconds](last-seconds.md) | catch-up under loss; trials on an edit's cost; the link's targets, old and new |
 | [agents](agents.md) | another implementation's agent as a queue, and a day through ION |
 | [tcp](tcp.md) | large bundles by TCPCL version 4 and STCP |
 | [shared-letters](shared-letters.md) | one message for several islands |
@@ -556,6 +557,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `corrected_origin_clock_freshens_followed_zone` | partly fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `member_added_in_dispute_answers_wrongly` | fixed | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
+| `check_passes_new_key_before_switch` | open | [notes](bugs/check_passes_new_key_before_switch.md) |
 | `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
 | `moved_alias_misses_once_zone_is_partial` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |
@@ -624,6 +626,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `stopped-gateway-refuses-late` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
+| `last-seal-before-the-list` | fixed | [notes](bugs/last-seal-before-the-list.md) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |
@@ -769,7 +772,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-key-of-another-certificate.md) |
 | K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
-| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | partly fixed: `retry_storm` | [notes](bugs/k61-retry-storm.md) |
+| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | fixed for rounds of 12 ms: `retry_storm`; slower rounds and real networks are untried | [notes](bugs/k61-retry-storm.md) |
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
 | K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
