@@ -70,7 +70,7 @@ final class Frequencies {
     return this;
   }
 
-  /** As the methods of {@link RangeCoder}. */
+  /** Writes or reads a symbol, as the methods of {@link RangeCoder} do. */
   @SuppressWarnings("ReferenceEquality") // each segment has a coder of its own
   int code(RangeCoder coder, int value) {
     if (coder != lastCoder) {
