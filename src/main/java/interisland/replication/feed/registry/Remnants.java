@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Remnants(Context context, Replicas replicas) {
   private static final int FEW = 64;
 
-  /** After the replica of a zone that is no longer listed has been removed. */
+  /** Leaves a remnant if one is needed. Call it once a delisted zone's replica has been removed. */
   public void leave(Feed feed, Listing gone, boolean newEpoch) {
     Name apex = gone.apex();
     if (context.zone(apex) != null
@@ -39,10 +39,10 @@ public record Remnants(Context context, Replicas replicas) {
    * Makes a remnant of an emptied replica whose zone only replies have told of. The list here is
    * older than that zone, and would deny its names.
    *
-   * @param time when the origin still had the zone, by its clock, which may be far ahead
+   * @param time when the origin still had the zone, by the clock that also dates its lists
    */
   public void leaveUntilListed(Feed feed, Name apex, long time) {
-    feed.remnants.add(apex, Heir.listAfter(Math.min(time, context.replica().time())));
+    feed.remnants.add(apex, Heir.listAfter(time));
   }
 
   /** In a new epoch, only a whole zone that is still shown from the old one can be behind. */
@@ -57,7 +57,7 @@ public record Remnants(Context context, Replicas replicas) {
     return false;
   }
 
-  /** At the end of a log entry, removes those that are no longer needed, if they are few. */
+  /** At the end of a log entry, removes the remnants that are no longer needed, if they are few. */
   public void review(Feed feed) {
     List<Name> spent =
         feed.remnants.isEmpty() || feed.incoming.isUnderWay() ? List.of() : spent(feed);
@@ -67,7 +67,7 @@ public record Remnants(Context context, Replicas replicas) {
     }
   }
 
-  /** Removes a slice of many. */
+  /** Removes one slice of the spent remnants, when there are many. */
   public void clear(Feed feed) {
     if (!feed.incoming.isUnderWay()) {
       spent(feed).stream().limit(ToldList.ZONES_A_SLICE - FEW).forEach(apex -> remove(feed, apex));
@@ -86,7 +86,8 @@ public record Remnants(Context context, Replicas replicas) {
   }
 
   /**
-   * What must still come, or null. A partial replica asks for the names, and so is never behind.
+   * The zone above and the sequence that a remnant still waits for, or null. A partial replica
+   * above asks for the names, and so is never behind.
    */
   static @Nullable Heir awaited(Context context, Feed feed, Name apex, Heir known) {
     if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)) {
