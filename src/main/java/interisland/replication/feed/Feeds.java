@@ -319,8 +319,8 @@ public final class Feeds implements StateModule<FeedCommand> {
   }
 
   /** See {@link Remnants#leaveUntilListed}. Call it while a command is applied. */
-  public void keepUntilListed(String origin, Name apex, long time) {
-    new Remnants(context, replicas).leaveUntilListed(registry().follow(origin), apex, time);
+  public void keepUntilListed(String origin, Name apex) {
+    new Remnants(context, replicas).leaveUntilListed(registry().follow(origin), apex);
   }
 
   /** Whether the zone is in the list of the island that it belongs to, or has left a remnant. */

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Mars hears that farm.earth. has moved while a change to the names that it holds is crossing. */
@@ -104,8 +106,11 @@ class BusyMoveTest {
     assertThat(mars.zone(FARM).soa()).isEqualTo(earth.zone(FARM).soa());
   }
 
-  @Test
-  void aZoneThatOnlyRepliesHaveToldOfMissesUntilAListComes() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 600_000})
+  void aZoneThatOnlyRepliesHaveToldOfMissesUntilAListComes(long earthsClockErrorMs) {
+    earth.clockErrorMs = earthsClockErrorMs;
+    sea.run(70_000);
     earth.addPartials();
     luna.addPartials();
     mars.replica.entry(() -> partials.want(Name.of("host1.earth"), Type.A, false));

@@ -37,12 +37,11 @@ public record Remnants(Context context, Replicas replicas) {
 
   /**
    * Makes a remnant of an emptied replica whose zone only replies have told of. The list here is
-   * older than that zone, and would deny its names.
-   *
-   * @param time when the origin still had the zone, by its clock, which may be far ahead
+   * older than that zone, and would deny its names. The remnant waits for a list that is known to
+   * have been made later, whatever the origin's clock says.
    */
-  public void leaveUntilListed(Feed feed, Name apex, long time) {
-    feed.remnants.add(apex, Heir.listAfter(Math.min(time, context.replica().time())));
+  public void leaveUntilListed(Feed feed, Name apex) {
+    feed.remnants.add(apex, Heir.listAfter(context.replica().preciseElapsed()));
   }
 
   /** In a new epoch, only a whole zone that is still shown from the old one can be behind. */
@@ -89,7 +88,7 @@ public record Remnants(Context context, Replicas replicas) {
    * What must still come, or null. A partial replica asks for the names, and so is never behind.
    */
   static @Nullable Heir awaited(Context context, Feed feed, Name apex, Heir known) {
-    if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)) {
+    if (known.isListAfter(feed.listed() ? feed.heartbeat.madeAfter().elapsed() : 0)) {
       return known;
     }
     Listing above = null;

@@ -16,7 +16,7 @@ public final class RemnantList {
 
     private static final long LIST = -1;
 
-    /** Stands for a zone list that its origin made after this time. */
+    /** Stands for a zone list that its origin made after this elapsed time of ours. */
     public static Heir listAfter(long time) {
       return new Heir(LIST, time);
     }

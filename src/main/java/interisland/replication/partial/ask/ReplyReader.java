@@ -233,8 +233,7 @@ final class ReplyReader {
             section,
             checked,
             reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt,
-            aheadMs,
-            reply.time());
+            aheadMs);
       } else {
         remove(origin, section);
       }
@@ -309,8 +308,7 @@ final class ReplyReader {
   }
 
   /** The origin's clock, which also dates its primary's confirmation, is at least so far ahead. */
-  private void seal(
-      Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs, long writtenAt) {
+  private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
@@ -385,7 +383,7 @@ final class ReplyReader {
     if (seal.last()
         && requireNonNull(editor.snapshot().get(apex)).size() == 0
         && !lists.isListed(apex)) {
-      lists.keepUntilListed(origin.island, apex, writtenAt);
+      lists.keepUntilListed(origin.island, apex);
       recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex))); // if no list will come
     }
   }

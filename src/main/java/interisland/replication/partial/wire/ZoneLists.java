@@ -65,8 +65,8 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Has an unlisted zone count as listed, until a list comes that was made after this time. */
-  default void keepUntilListed(String origin, Name apex, long time) {}
+  /** Has an unlisted zone count as listed, until a list comes that was made later. */
+  default void keepUntilListed(String origin, Name apex) {}
 
   /** The time from which an origin's word ages, if it states this one and arrives now. */
   default long believed(String origin, long stated, long now) {
@@ -240,8 +240,8 @@ public interface ZoneLists {
       }
 
       @Override
-      public void keepUntilListed(String origin, Name apex, long time) {
-        feeds.keepUntilListed(origin, apex, time);
+      public void keepUntilListed(String origin, Name apex) {
+        feeds.keepUntilListed(origin, apex);
       }
 
       @Override
