@@ -24,6 +24,9 @@ final class StartReserve {
   /** With less than this left over, a gateway has better uses for the room. */
   private static final long SPARE_BYTES = 64 << 20;
 
+  /** Growing costs the disk a write, so the reserve grows ahead of the log. */
+  private static final long STEP_BYTES = 256 << 10;
+
   private static final int POLLS_A_LOOK = 10;
 
   private final Disk disk;
@@ -55,7 +58,7 @@ final class StartReserve {
       long wanted = MARGIN_BYTES + 2 * data.recentBytes();
       long lacking = wanted - file.toFile().length();
       if (lacking > 0 && disk.freeBytes() - lacking > SPARE_BYTES) {
-        Allocation.grow(file, wanted);
+        Allocation.grow(file, wanted + STEP_BYTES);
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.debug("cannot reserve room for the next start", e);
