@@ -5,4 +5,9 @@ package interisland.cluster.state;
  * interisland.base.codec.Cbor}; the result never leaves the proposing node.
  */
 @SuppressWarnings("UnusedTypeParameter")
-public interface Command<R> {}
+public interface Command<R> {
+  /** Whether an idle site logs such commands too. They end its {@link Doze} only briefly. */
+  default boolean routine() {
+    return false;
+  }
+}

@@ -16,6 +16,9 @@ final class Doze {
    */
   private static final long AFTER_NANOS = 11_000_000_000L;
 
+  /** Time for the polls to propose whatever a heartbeat has made due. */
+  private static final long AFTER_ROUTINE_NANOS = 1_000_000_000L;
+
   private final class Poll {
     final long pauseMs;
     final Runnable task;
@@ -28,7 +31,7 @@ final class Doze {
 
     void runQuickly() {
       task.run();
-      quick = loop.nanos() - stirredAt < AFTER_NANOS;
+      quick = loop.nanos() - quickUntil < 0;
       dozing |= !quick;
       if (quick) {
         loop.soon(pauseMs, this::runQuickly);
@@ -44,12 +47,12 @@ final class Doze {
 
   private final Loop loop;
   private final List<Poll> polls = new CopyOnWriteArrayList<>();
-  private long stirredAt;
+  private long quickUntil;
   private boolean dozing;
 
   Doze(Loop loop) {
     this.loop = loop;
-    stirredAt = loop.nanos();
+    quickUntil = loop.nanos() + AFTER_NANOS;
   }
 
   /** As {@link Loop#repeat}. Any thread may call. */
@@ -65,8 +68,9 @@ final class Doze {
   }
 
   /** Something has happened, so the polls return to their own pace. */
-  void stir() {
-    stirredAt = loop.nanos();
+  void stir(boolean routine) {
+    long now = loop.nanos();
+    quickUntil = now + Math.max(quickUntil - now, routine ? AFTER_ROUTINE_NANOS : AFTER_NANOS);
     if (dozing) {
       dozing = false;
       for (Poll poll : polls) {

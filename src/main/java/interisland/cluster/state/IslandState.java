@@ -216,7 +216,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes, int from) {
     C command = Cbor.decode(bytes, from, subject.commands());
     quarantine.applying(position, command.getClass());
-    doze.stir();
+    doze.stir(command.routine());
     return subject.apply(command);
   }
 

@@ -37,7 +37,12 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /**
    * A report from a gateway that is alone, and has watched all the time since its last one pass.
    */
-  record RestedReport(AgreedTime.Reading reading) implements WithReading {}
+  record RestedReport(AgreedTime.Reading reading) implements WithReading {
+    @Override
+    public boolean routine() {
+      return true;
+    }
+  }
 
   /** A clock's mission time, from a gateway that knows of no agreed time yet. */
   record FirstReport(String node, long now) implements ClockCommand {}

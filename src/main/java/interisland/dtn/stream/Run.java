@@ -1,6 +1,7 @@
 package interisland.dtn.stream;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.base.codec.MalformedException;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,6 +15,15 @@ import java.util.stream.IntStream;
  */
 public record Run(
     String from, @JsonProperty("pieces") int fragments, @JsonProperty("sheet") byte[] streamFrame) {
+  /** False for a pulse or an acknowledgement. */
+  boolean holdsFragment() {
+    try {
+      return fragments > 1 || StreamFrame.read(streamFrame).body() instanceof StreamFrame.Piece;
+    } catch (MalformedException _) {
+      return false; // applying it raises the alarm
+    }
+  }
+
   /** The fragments that were joined into this one. */
   List<StreamFrame.Piece> split(StreamFrame.Piece joined) {
     if (fragments == 1) {

@@ -24,7 +24,12 @@ public sealed interface TransportCommand extends Command<Boolean> {
    * @param sealed the packets that are kept or opened as they came
    */
   record Admit(long proposer, List<Run> runs, List<Heard> heard, List<Arrival> sealed)
-      implements TransportCommand {}
+      implements TransportCommand {
+    @Override
+    public boolean routine() {
+      return sealed.isEmpty() && runs.stream().noneMatch(Run::holdsFragment);
+    }
+  }
 
   /** Packets by their numbers in a neighbour's session, as {@link Ranges}. */
   record Heard(String neighbour, int session, byte[] sequences) {
@@ -50,10 +55,20 @@ public sealed interface TransportCommand extends Command<Boolean> {
   record TakeOver(long term) implements TransportCommand {}
 
   /** Adds to each neighbour's bytes of the month. */
-  record Count(SortedMap<String, Long> bytes) implements TransportCommand {}
+  record Count(SortedMap<String, Long> bytes) implements TransportCommand {
+    @Override
+    public boolean routine() {
+      return true;
+    }
+  }
 
   /** A sender's progress. A fleet's is mostly repeated names, so it is logged compressed. */
   record Sent(long term, int length, byte[] packed) implements TransportCommand {
+    @Override
+    public boolean routine() {
+      return true;
+    }
+
     static Sent of(long term, Progress progress) {
       byte[] plain = Cbor.encode(progress);
       return new Sent(term, plain.length, Compression.compress(plain, 1));

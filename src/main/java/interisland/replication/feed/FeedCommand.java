@@ -59,7 +59,12 @@ public sealed interface FeedCommand extends Command<Boolean> {
   record GiveUp(Name apex) implements FeedCommand {}
 
   /** The leader's: makes a heartbeat of our own zones. */
-  record Heartbeat() implements FeedCommand {}
+  record Heartbeat() implements FeedCommand {
+    @Override
+    public boolean routine() {
+      return true;
+    }
+  }
 
   /** The leader's: tells an origin's upstream whatever is due. */
   record Report(String origin) implements FeedCommand {}
@@ -100,6 +105,11 @@ public sealed interface FeedCommand extends Command<Boolean> {
       @Nullable Marks marks,
       byte[] message)
       implements FeedCommand {
+    @Override
+    public boolean routine() {
+      return moves.isEmpty();
+    }
+
     Send with(byte[] other) {
       return new Send(origin, to, generation, listFrom, listTo, lane, moves, beatAt, marks, other);
     }
