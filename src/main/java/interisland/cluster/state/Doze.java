@@ -68,9 +68,18 @@ final class Doze {
   }
 
   /** Something has happened, so the polls return to their own pace. */
-  void stir(boolean routine) {
+  void stir() {
+    stirFor(AFTER_NANOS);
+  }
+
+  /** For any entry, even one of {@linkplain Command#routine routine} commands. */
+  void stirBriefly() {
+    stirFor(AFTER_ROUTINE_NANOS);
+  }
+
+  private void stirFor(long nanos) {
     long now = loop.nanos();
-    quickUntil = now + Math.max(quickUntil - now, routine ? AFTER_ROUTINE_NANOS : AFTER_NANOS);
+    quickUntil = now + Math.max(quickUntil - now, nanos);
     if (dozing) {
       dozing = false;
       for (Poll poll : polls) {

@@ -208,6 +208,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   void begin(long entry, long missionTime, long elapsed) {
+    doze.stirBriefly();
     proposedAt = elapsed;
     position = entry;
     time = missionTime;
@@ -216,7 +217,9 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes, int from) {
     C command = Cbor.decode(bytes, from, subject.commands());
     quarantine.applying(position, command.getClass());
-    doze.stir(command.routine());
+    if (!command.routine()) {
+      doze.stir();
+    }
     return subject.apply(command);
   }
 

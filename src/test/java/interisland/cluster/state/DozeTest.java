@@ -19,7 +19,7 @@ class DozeTest {
 
   @Test
   void aRoutineCommandIsFollowedAtOnceButOnlyBriefly() {
-    doze.stir(true);
+    doze.stirBriefly();
     assertThat(pollsIn(1)).isPositive();
     assertThat(pollsIn(1500)).isGreaterThanOrEqualTo(10);
     assertThat(pollsIn(5000)).isEqualTo(10);
@@ -27,8 +27,8 @@ class DozeTest {
 
   @Test
   void aRoutineCommandDoesNotShortenTheWatchAfterAnother() {
-    doze.stir(false);
-    doze.stir(true);
+    doze.stir();
+    doze.stirBriefly();
     scheduler.runFor(9000);
     assertThat(pollsIn(1000)).isGreaterThanOrEqualTo(10);
   }
