@@ -147,6 +147,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [idle-sites](idle-sites.md) | what an idle site writes to its device, and what wakes it |
 | [small-sites](small-sites.md) | an idle gateway's writes and wake-ups, and its memory on a small machine |
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |

@@ -28,7 +28,7 @@ Letting every loop rest for four seconds at a time gave 19 to 20 a second, from 
 In the first three minutes nearly half of the wake-ups are the compilers', as the polls become warm.
 
 **A site with a link gains little.** Heartbeats are logged every minute in each direction, and each wakes the polls for 11 s. Of 30 idle sites that held a zone and a fetched name, the median woke 55 times a second, 41 of them by its own waits, and wrote 153 MB a day.
-That was one minute, soon after their start.
+That was one minute, soon after their start. [A longer look](idle-sites.md) corrects both figures.
 
 ## Memory
 
@@ -45,4 +45,8 @@ At 5,000 lookups a second, a lookup cost 16.6 µs of CPU with these settings and
 
 **The wrong guess** was that the serial collector suits 512 MiB too. It fills the whole heap before its first full collection, so a `zone add` of 500,000 names peaked at 441 MiB, against 289 with G1. Only machines of 256 MiB or less get it, with a smaller heap.
 
-That `zone add` still peaks at 279 MiB on such a machine, with a heap of 35% as with one of 50%. The gateway builds the zone once from the request and once from the log.
+That `zone add` still peaked at 279 MiB on such a machine, with a heap of 35% as with one of 50%. We blamed building the zone twice, but the two heaps were the same: Java raises a share of the memory to 125 MiB.
+The collector's log showed the heap filling to 122 MiB, of which 16 to 23 were live. The launcher now gives the 35% as a size.
+
+In three runs each, in turn, the peak went from 268, 269 and 268 MiB to 228, 229 and 233. A million names take 282, and the command itself takes 170.
+The cost is that limits which follow the heap fall with it: changes that wait there whole get 22 MiB, where they had 31.
