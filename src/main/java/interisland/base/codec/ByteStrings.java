@@ -9,7 +9,7 @@ public final class ByteStrings {
 
   private ByteStrings() {}
 
-  /** Into unsigned, lexicographic order. */
+  /** Sorts into unsigned, lexicographic order. */
   public static void sort(List<byte[]> strings) {
     byte[][] all = strings.toArray(byte[][]::new);
     sort(all, 0, all.length, 0);
@@ -18,7 +18,7 @@ public final class ByteStrings {
     }
   }
 
-  /** The strings agree in so many bytes. They are sorted by their next four, as numbers. */
+  /** Sorts strings that share their first {@code agreed} bytes, by the next four as a number. */
   private static void sort(byte[][] all, int from, int to, int agreed) {
     if (to - from <= FEW || all[from].length <= agreed) {
       Arrays.sort(all, from, to, Arrays::compareUnsigned);
@@ -38,7 +38,7 @@ public final class ByteStrings {
     }
   }
 
-  /** Zeros stand for what lies past the end. */
+  /** Four bytes of a string as a number. Zeros stand for what lies past its end. */
   private static int word(byte[] string, int from) {
     int word = 0;
     for (int at = from; at < from + Integer.BYTES; at++) {

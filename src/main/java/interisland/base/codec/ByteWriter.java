@@ -130,7 +130,7 @@ public final class ByteWriter {
     }
   }
 
-  /** Apart, so that the compiler does not copy it into every write. */
+  /** A method of its own, so that the compiler does not copy it into every write. */
   private void grow(int more) {
     bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
   }

@@ -16,7 +16,10 @@ import java.util.Base64;
 public final class CertifiedKeys {
   private CertifiedKeys() {}
 
-  /** Takes PKCS #8 in base64. TLS would take another's key too, and then fail every handshake. */
+  /**
+   * Reads a key in PKCS #8 and base64, and checks that it is the certificate's. TLS would accept a
+   * wrong key, and then fail every handshake.
+   */
   public static PrivateKey read(String base64, Certificate certificate)
       throws GeneralSecurityException {
     PrivateKey key =

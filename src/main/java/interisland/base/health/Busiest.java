@@ -48,7 +48,10 @@ public final class Busiest<T> {
         .toList();
   }
 
-  /** Threads read the clock a little apart, so it may seem to go back. */
+  /**
+   * Moves on to the present period. Threads read the clock a little apart, so it may seem to go
+   * back.
+   */
   private void advance(long nanos) {
     long now = Math.floorDiv(nanos, PERIOD_NANOS);
     if (now != period && now != period - 1) {

@@ -24,7 +24,7 @@ public record FiledValue(long file, long offset, int length, int checksum, int p
   /** Smaller values, such as the blocks that a drain writes, are not worth the time to compress. */
   private static final int LARGE_BYTES = 128 << 10;
 
-  /** The least that finds a signature again further on in a value. */
+  /** The lowest zstd level that finds a signature again further on in a value. */
   private static final int LEVEL = 3;
 
   /** The bytes to store for a value. A large one is compressed, if that saves a quarter. */

@@ -159,7 +159,7 @@ final class FilingStore implements Store {
     };
   }
 
-  /** The rows beneath. No file is deleted until they are given to {@link #release}. */
+  /** A snapshot of the rows beneath. No file is deleted until it is given to {@link #release}. */
   private Snapshot placesNow() {
     readers.incrementAndGet();
     try {

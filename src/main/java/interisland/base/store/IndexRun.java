@@ -42,7 +42,7 @@ final class IndexRun {
   private final int bucketBits;
   private final int placeBits;
 
-  /** Null in the last tier. */
+  /** The run's Bloom filters, or null in the last tier. */
   private final @Nullable RunFilters filters;
 
   IndexRun(Store store, LogKeys keys, int segmentBits, int tier, long number) {

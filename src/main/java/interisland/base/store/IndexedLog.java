@@ -77,7 +77,7 @@ public final class IndexedLog {
     index.keepUp(place);
   }
 
-  /** Null if the record was removed. */
+  /** The record at a place, or null if it was removed. */
   public synchronized byte @Nullable [] get(long place) {
     return pages.get(place);
   }

@@ -46,7 +46,7 @@ final class KeyFilter {
   private final byte[] table;
   private final int maxWords;
 
-  /** Null once the table has proved too large. */
+  /** What the filter has learned, or null once the table has proved too large. */
   private volatile @Nullable Known known;
 
   private long bitsSet;
@@ -131,7 +131,9 @@ final class KeyFilter {
     return checksum.getValue() * GOLDEN_RATIO;
   }
 
-  /** Three bits of one word, so that a key costs one cache miss. A shift uses six of its count. */
+  /**
+   * Three bits of one word, so that a key costs one cache miss. A shift uses six bits of its count.
+   */
   private static long bits(long hash) {
     return 1L << (hash >>> 36) | 1L << (hash >>> 30) | 1L << (hash >>> 24);
   }

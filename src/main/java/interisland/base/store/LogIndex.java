@@ -224,7 +224,7 @@ final class LogIndex {
     }
   }
 
-  /** A run that was listed before keeps the filters that it has read. */
+  /** Lists the runs anew. One that was listed before keeps the filters that it has read. */
   private IndexRun[] listRuns(IndexRun[] before) {
     List<IndexRun> listed = new ArrayList<>();
     long merged = 0;

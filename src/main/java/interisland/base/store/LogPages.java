@@ -85,7 +85,7 @@ final class LogPages {
     return page.record(slot);
   }
 
-  /** Returns whether the record's page went with it. */
+  /** Removes a record, and returns whether its page went with it. */
   boolean remove(long place) {
     if (get(place) == null) {
       throw new IllegalStateException("record " + place + " was already removed");

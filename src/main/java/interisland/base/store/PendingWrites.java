@@ -109,7 +109,7 @@ final class PendingWrites {
   synchronized void add(byte[] key, byte @Nullable [] value) throws RocksDBException {
     Write write = new Write(key);
     if (value != null && value.length > DIRECT_BYTES) {
-      // A batch would copy it once more.
+      // A batch would copy the value once more.
       flush();
       recent[write.recentSlot()] = null;
       database.put(options, key, value);

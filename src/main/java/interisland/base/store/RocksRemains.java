@@ -62,7 +62,7 @@ final class RocksRemains {
     }
   }
 
-  /** A walk ends at damage, so there is one from each end. */
+  /** Reads a table from both ends, since each walk stops at damage. */
   private static void readTable(Path file, byte[] from, Store target) {
     try (Options options = new Options();
         ReadOptions reading = new ReadOptions();

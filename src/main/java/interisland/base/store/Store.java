@@ -24,7 +24,7 @@ public interface Store extends AutoCloseable {
 
   /** A copy whose contents are fixed. Any thread may finish it, while writes go on. */
   interface Save {
-    /** Must be called. */
+    /** Writes the copy. Every save must be finished by this call. */
     default void write() {}
 
     /**

@@ -40,12 +40,14 @@ public final class IslandClock implements MissionClock {
     anchor = new Anchor(lead, agreed, loop.nanos(), speed());
   }
 
-  /** The log has been replayed. */
+  /** Notes that the log has been replayed. */
   public void joined() {
     joined = true;
   }
 
-  /** Until now a later machine clock was believed, as the whole island may have been down. */
+  /**
+   * Ends the start. Until then a later machine clock is believed, as the island may have been down.
+   */
   public void started() {
     starting = false;
   }

@@ -31,7 +31,7 @@ final class Poller {
     }
   }
 
-  /** The kernel passes over a negative descriptor. */
+  /** Sets whether a socket is watched. The kernel passes over a negative descriptor. */
   void watch(int place, boolean wanted) {
     entries.set(JAVA_INT, place * ENTRY_BYTES, wanted ? sockets[place] : -1);
   }

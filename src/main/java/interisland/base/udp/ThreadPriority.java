@@ -15,10 +15,10 @@ import org.slf4j.LoggerFactory;
  * From Linux 6.12, a waking thread preempts one whose slice is longer.
  */
 public enum ThreadPriority {
-  /** Every lookup waits for it. */
+  /** For a thread that every lookup waits for. */
   LOOKUPS(-10, 300_000),
 
-  /** Tickets and updates wait for it. */
+  /** For a thread that tickets and updates wait for. */
   WRITES(-5, 1_000_000);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);

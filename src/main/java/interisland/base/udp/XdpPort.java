@@ -138,7 +138,7 @@ public final class XdpPort implements AutoCloseable {
     }
   }
 
-  /** Every thread that used it must have ended. */
+  /** Closes the port. Every thread that used it must have ended. */
   @Override
   public void close() throws IOException {
     while (!descriptors.isEmpty()) {
