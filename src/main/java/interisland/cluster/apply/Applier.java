@@ -145,7 +145,7 @@ public final class Applier {
     return state.store();
   }
 
-  /** The state loop owns them. */
+  /** The witnesses, which only the state loop may use. */
   public Witnesses witnesses() {
     return witnesses;
   }

@@ -322,7 +322,10 @@ public final class Comparer {
     }
   }
 
-  /** Where votes cannot say who is wrong, the zones' own hashes may. */
+  /**
+   * Checks this node's zones against their own hashes, which may show who is wrong where votes
+   * cannot.
+   */
   private void checkSelf(long position) {
     ReplicatedState checked = state;
     long start = environment.raft().nanos();
@@ -345,7 +348,10 @@ public final class Comparer {
                 environment.raft());
   }
 
-  /** The store has no hashes of its own, but a fault seldom strikes twice in the same way. */
+  /**
+   * Makes the store again from the log. It has no hashes of its own, but a fault seldom strikes
+   * twice in the same way.
+   */
   private void checkStore() {
     if (doubted == null) {
       doubted = own;

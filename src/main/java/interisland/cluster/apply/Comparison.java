@@ -35,7 +35,7 @@ final class Comparison {
 
   private final Map<Member, Map<String, Long>> digests = new HashMap<>();
 
-  /** The parts that each has only as an unconfirmed copy; see {@link Provenance}. */
+  /** The parts that each member has only as an unconfirmed copy; see {@link Provenance}. */
   private final Map<Member, Set<String>> copied = new HashMap<>();
 
   void add(Member member, PeerMessage.Digest digest) {

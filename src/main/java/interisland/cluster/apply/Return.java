@@ -73,7 +73,7 @@ public final class Return {
     }
   }
 
-  /** The question went to nobody, or another leader has come. */
+  /** Repeats the question, if it went to nobody or another leader has come. */
   public synchronized void askAgain() {
     silentTicks = 0;
     if (asked >= 0 && !ended) {

@@ -18,7 +18,8 @@ final class Stretches {
   /** How much dearer a large zone is to build from the log than to redo. */
   private static final int BUILDING_FACTOR = 4;
 
-  // A stretch ends at the first of these. A returning node applies up to one from the log.
+  // A stretch ends at the first of these limits. A returning node applies up to one stretch from
+  // the log.
   private static final int MAX_BYTES = 256 << 10;
   private static final int MAX_ENTRIES = 128;
   private static final long MAX_NANOS = 25_000_000;

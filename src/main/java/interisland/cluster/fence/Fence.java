@@ -260,8 +260,9 @@ public final class Fence implements Views {
   }
 
   /**
-   * Not before a node has once caught up, as the island has no spare until then. It counts in
-   * rounds meanwhile, passes queries on, and serves the reads that can wait.
+   * Whether the node may answer. It may not before it has once caught up, as the island has no
+   * spare until then. It counts in rounds meanwhile, passes queries on, and serves the reads that
+   * can wait.
    */
   @Override
   public boolean mayAnswer() {

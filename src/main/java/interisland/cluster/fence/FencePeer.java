@@ -23,7 +23,7 @@ final class FencePeer {
   /** False while the peer's last message says that it has started again, and has only a floor. */
   volatile boolean hasView = true;
 
-  /** The beat in which it was last pinged out of turn. The fence loop owns it. */
+  /** The beat in which the peer was last pinged out of turn. The fence loop owns it. */
   long greetedAt = -1;
 
   private final AtomicInteger quietBeats = new AtomicInteger();

@@ -301,7 +301,10 @@ public final class Rounds {
     listener.settled(markSettled(begun), null);
   }
 
-  /** Also lets go of the views of rounds that can settle nothing more. */
+  /**
+   * Settles the reads up to this one, and returns how many that adds. It also lets go of the views
+   * of rounds that can settle nothing more.
+   */
   private int markSettled(long through) {
     int reads = (int) (through - settled);
     settled = through;
