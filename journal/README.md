@@ -627,6 +627,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
 | `last-seal-before-the-list` | fixed | [notes](bugs/last-seal-before-the-list.md) |
+| `unproven-copy-is-dropped` | fixed | [notes](bugs/unproven-copy-is-dropped.md) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |

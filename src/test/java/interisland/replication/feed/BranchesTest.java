@@ -9,6 +9,7 @@ import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
+import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
@@ -136,6 +137,38 @@ class BranchesTest {
 
     assertThat(ceres.shows("late.earth", held)).isTrue();
     assertThat(ceres.alarms()).singleElement().asString().contains("forked-history", "late.earth");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovedZonesCopyThatIsBehindItsNamesIsSetAsideOnlyAfterARollback(boolean rolledBack) {
+    sea.awaitEqual(ZONE, earth, sea.found("vesta", ZONE)); // so that the hub keeps a copy
+    Runnable rollBack = earth.copyDisk(folder);
+    earth.edit(ZONE);
+    sea.awaitEqual(ZONE, earth, hub);
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("hub"));
+    earth.edit(ZONE);
+    hold(false);
+    subscribe(ceres, ZONE);
+    sea.run(10_000);
+    Head held = hub.zone(ZONE).head();
+    assertThat(ceres.zone(ZONE).head()).isEqualTo(held);
+    assertThat(status(ceres)).isEqualTo(Status.MISS);
+
+    unheard(
+        () -> {
+          if (rolledBack) {
+            rollBack.run();
+          }
+          remove();
+        });
+
+    if (rolledBack) {
+      assertThat(ceres.zone(ZONE)).extracting(Zone::head).isEqualTo(held);
+      assertThat(status(ceres)).isEqualTo(Status.MISS);
+      ceres.order(new FeedCommand.Adopt("earth"));
+    }
+    assertThat(ceres.zone(ZONE)).isNull();
   }
 
   @Test

@@ -212,9 +212,15 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
   /** Whether a whole replica that is leaving the list may have a change that its origin lacks. */
   static boolean hasOwnChanges(Feed feed, Listing leaving) {
     Stamp changed = feed.lineage(leaving.apex()).changed();
-    return feed.held(leaving.id()) != null
-        && !feed.forks.unproven().has(leaving.apex())
-        && (changed.isStart() ? feed.incoming.doubtsStart() : !feed.timeline.covers(changed));
+    if (feed.held(leaving.id()) == null) {
+      return false;
+    }
+    if (feed.forks.unproven().has(leaving.apex())) {
+      // The stamp is that of the names which the copy replaced, and it may be of their branch.
+      return feed.forks.unproven().hasReplacedNames(leaving.apex())
+          && isForgotten(feed, leaving.apex());
+    }
+    return changed.isStart() ? feed.incoming.doubtsStart() : !feed.timeline.covers(changed);
   }
 
   /** Whether {@link #hasOwnChanges} holds only because the replica's last change has no stamp. */
