@@ -177,6 +177,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
+| [twenty-thousand-seeds](twenty-thousand-seeds.md) | the last campaign, each failure by kind, and what a seed costs |
 | [checking-the-core-and-its-tests](checking-the-core-and-its-tests.md) | records under faults, a second look at floors, addresses and ages, and fades that tested nothing |
 | [checking-returns-and-whole-zones](checking-returns-and-whole-zones.md) | records under faults, a second look at drafts, patches, compressed twins and restores, and three checks made strict again |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
@@ -628,6 +629,18 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
 | `last-seal-before-the-list` | fixed | [notes](bugs/last-seal-before-the-list.md) |
 | `unproven-copy-is-dropped` | fixed | [notes](bugs/unproven-copy-is-dropped.md) |
+| `streams-stall-after-an-exile` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `restored-names-pass-for-a-fork` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `directories-differ-after-a-rollback` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `bad-letter-outlasts-a-rollback` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `foreign-zone-outlasts-a-move` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `heavy-load-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `exile-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-reads-unnoticed-damage` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-takes-a-load-for-an-update` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-ignores-the-local-zones-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `added-member-lacks-second-copies` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `two-restores-in-an-instant` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |

@@ -28,7 +28,7 @@ With four more hours of patience in that phase, the seed ends 12 s after the las
 
 **Fix.** A stopped gateway refuses such a miss after 25 ms, as a full one does. The test is `KnownBugsTest.soDoesOneThatHasRoomAgainAndHasYetToStart`.
 
-**The seed still fails** on `dac4029d` with this fix, though the refusal comes in 25 ms. `Hosts.askLocal` takes no refusal for a reply. While `resume` is awaited an own name is a miss, and a stopped gateway can save no ticket. The check was left as it is.
+**The seed still fails** on `dac4029d` with this fix, though the refusal comes in 25 ms. `Hosts.askLocal` takes no refusal for a reply. While `resume` is awaited an own name is a miss, and a stopped gateway can save no ticket. The check [was changed later](../twenty-thousand-seeds.md#one-check-was-changed).
 
 ## A false `cannot-send`
 

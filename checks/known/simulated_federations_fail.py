@@ -1,0 +1,44 @@
+"""Input: One seed of the simulation for each kind of failure that has no test of its own.
+Fault: Each seed breaks an invariant. journal/twenty-thousand-seeds.md says what is known of it.
+Right: Every seed passes.
+A change of behaviour reshuffles the seeds, so one that passes may only need replacing.
+--control runs a sound seed. Run from the root of a checkout. Exits 1 while every fault is there."""
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+SOUND_SEED = 1
+
+# Each kind's seed, and a part of its failure's text.
+KINDS = {
+    "streams-stall-after-an-exile": (5119700, "was 0% full"),
+    "restored-names-pass-for-a-fork": (5105346, "forked-history"),
+    "directories-differ-after-a-rollback": (5104074, "never agrees on keys"),
+    "bad-letter-outlasts-a-rollback": (5119747, "bad-letter"),
+    "foreign-zone-outlasts-a-move": (5106719, "foreign-zone"),
+    "heavy-load-outlasts-the-limit": (5110404, "never answers"),
+    "exile-outlasts-the-limit": (5105700, "never reaches"),
+    "check-reads-unnoticed-damage": (5100045, "is damaged"),
+    "check-takes-a-load-for-an-update": (5108972, "LOAD_UNDOES_NO_UPDATE"),
+    "check-ignores-the-local-zones-limit": (5101860, "RESTORE_PASSES_EVERY_SERIAL"),
+    "added-member-lacks-second-copies": (5115442, "second copies"),
+}
+
+
+def outcome(seed: int) -> str:
+    command = ["bin/simulate", str(seed), "1", "2"]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+    if "failed: " not in output:
+        sys.exit(f"no verdict: seed {seed} did not run to its end")
+    return output
+
+
+if "failed: {}" not in outcome(SOUND_SEED):  # this also builds, before the runs side by side
+    sys.exit("no verdict: the sound seed fails")
+if "--control" in sys.argv:
+    sys.exit(0)
+with ThreadPoolExecutor(2) as pool:
+    outputs = pool.map(outcome, [seed for seed, _ in KINDS.values()])
+    gone = [kind for kind, output in zip(KINDS, outputs) if KINDS[kind][1] not in output]
+print(f"no longer shown: {', '.join(gone)}" if gone else f"all {len(KINDS)} seeds still fail")
+sys.exit(0 if gone else 1)
