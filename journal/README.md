@@ -172,6 +172,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
+| [promises-at-5abc70d4](promises-at-5abc70d4.md) | the same for 0.5, with 2 million names, a drain, AF_XDP and 326 faults |
 | [record-false-alarms](record-false-alarms.md) | two reports of lost and repeated updates that were the judge's fault |
 | [loosened-checks](loosened-checks.md) | an independent judgement of the checks that were changed after they failed |
 | [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
