@@ -401,6 +401,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `moved_zone_ages_only_from_the_news` | fixed | [notes](bugs/moved_zone_ages_only_from_the_news.md) |
 | `new_nsec3_salt_skips_serials` | fixed | [notes](bugs/new_nsec3_salt_skips_serials.md) |
 | `new_service_list_holds_up_other_zone` | open; a fix was undone | [notes](bugs/new_service_list_holds_up_other_zone.md) |
+| `million_names_outgrow_small_machine` | open | [notes](small-sites.md) |
+| `idle_gateway_wakes_often` | open | [notes](idle-sites.md) |
+| `dropping_held_names_writes_much` | open | [notes](moving-whole-zones.md) |
+| `answering_tickets_writes_more_as_they_grow` | open; at the script's size it fails narrowly, with 1.35 times against 1.3 | [notes](life-of-a-miss.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `old_export_at_relay_revives_retired_key` | fixed | [notes](bugs/old_export_at_relay_revives_retired_key.md) |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |

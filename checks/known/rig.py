@@ -153,7 +153,7 @@ def one(zones={"earth.": ""}, more=""):
     return node
 
 
-def two(earth, mars, delay=1):
+def two(earth, mars, delay=1, bits_per_s=2_000_000):
     init("earth", 1, EARTH, earth, f"--neighbour mars={MARS}:4556")
     init("mars", 4, MARS, mars, f"--neighbour earth={EARTH}:4556")
     federation = (
@@ -161,7 +161,7 @@ def two(earth, mars, delay=1):
         + open("mars/party.toml").read()
         + (
             '\n[[contacts]]\nfrom="earth"\nto="mars"\nboth_ways=true\nstart=2020-01-01T00:00:00Z\nend=2020-01-02T00:00:00Z\n'
-            f"every_s=86400\nbits_per_s=2000000\ndelay_s={delay}\n"
+            f"every_s=86400\nbits_per_s={bits_per_s}\ndelay_s={delay}\n"
         )
     )
     for name in ("earth", "mars"):
