@@ -627,6 +627,16 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
 | `last-seal-before-the-list` | fixed | [notes](bugs/last-seal-before-the-list.md) |
+| `first-loss-through-an-agent` | open | [notes](agents.md) |
+| `cap-on-a-running-connection` | open | [notes](daily-caps.md) |
+| `idle-link-with-many-feeds` | open | [notes](checking-pages-coder-and-papers.md#known-issues-with-no-test-that-is-expected-to-fail) |
+| `idle-link-with-short-bounds` | open | [notes](checking-pages-coder-and-papers.md#known-issues-with-no-test-that-is-expected-to-fail) |
+| `backlog-waits-behind-a-loss` | open | [notes](catch-up-bytes.md#repair-from-the-start) |
+| `long-hop-finds-its-rate-slowly` | open | [notes](real-rate.md) |
+| `long-hop-finds-its-size-slowly` | open | [notes](real-rate.md) |
+| `restored-headquarters-holds-back-all` | open | [notes](forgotten-joins.md#what-it-holds-back) |
+| `site-acknowledges-twice` | open | [notes](checking-pages-coder-and-papers.md#known-issues-with-no-test-that-is-expected-to-fail) |
+| `site-keeps-the-whole-directory` | open | [notes](directory-excerpts.md#not-done) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |

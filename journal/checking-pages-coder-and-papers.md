@@ -99,3 +99,18 @@ At `5abc70d4` these were 19 of 54 lines.
 | the simulation | one federation in a thousand; a stopped gateway before `resume`, which the change to P5 has made out of date |
 
 Two more are covered in part. TCPCL's lack of TLS has no test, and neither has the time to re-sign or copy a signed zone.
+
+Eight of the 19 have since got tests. The overtaken offer [was a choice](deeds.md), and moved to the limits. The line on the stopped gateway was deleted.
+
+| test's id | what it shows |
+|---|---|
+| `first-loss-through-an-agent` | One lost bundle makes a message take 31 minutes over 10 light minutes. |
+| `cap-on-a-running-connection` | Under a cap of 1,000,000 bytes, the bundles and the least headers that TCP could add come to 1,005,825. |
+| `idle-link-with-many-feeds` | 48 feeds cost 1.32 MB a day. |
+| `idle-link-with-short-bounds` | Three feeds with bounds of seven hours cost 1.70 MB a day. |
+| `backlog-waits-behind-a-loss` | With one datagram lost, 4 of 100 messages are read after 40 s. With none, over half are. |
+| `long-hop-finds-its-rate-slowly` | The hop tries the right rate after one round trip, but goes back to four times that until 2.5 have passed. |
+| `long-hop-finds-its-size-slowly` | The first message takes 12 minutes over one light minute, on a path that takes 576 bytes. |
+| `restored-headquarters-holds-back-all` | With one keeper away, a name that headquarters' own zone has misses there. |
+| `site-acknowledges-twice` | A site repeats one datagram in a fleet of 70, and none in a fleet of 10. |
+| `site-keeps-the-whole-directory` | A site that began with the whole directory hears of a join. It is a small fleet's founder, so a fix in the converter alone would not show. |

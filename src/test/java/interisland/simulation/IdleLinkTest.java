@@ -6,6 +6,7 @@ import static interisland.simulation.World.MINUTE;
 import static interisland.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -69,11 +70,7 @@ class IdleLinkTest {
   @ParameterizedTest
   @CsvSource({"0, 10, 4", "1, 10, 6", "3, 240000, 10", "8, 10, 33"})
   void moreHeartbeatsTakeTurns(int moons, long lightMs, int oldestMinutes) {
-    Blueprint blueprint = islands(List.of(ZonePattern.of("mars."), ZonePattern.of("*.moons.")));
-    for (int moon = 0; moon < moons; moon++) {
-      addIsland(blueprint, "moon" + moon, "m" + moon + ".moons.", List.of());
-      blueprint.link("earth", "moon" + moon, Hours.ALWAYS, RATE, 5 * SECOND, Noise.NONE);
-    }
+    Blueprint blueprint = moons(moons, DAY);
     world =
         new World(
                 blueprint
@@ -100,6 +97,42 @@ class IdleLinkTest {
       assertThat(alarms()).isEmpty();
     }
     assertThat(12 * (cappedBytes() - before)).isLessThan(1_000_000);
+  }
+
+  @Test
+  @KnownBug("idle-link-with-many-feeds")
+  void fortyEightFeedsCostUnderAMegabyteADay() {
+    assertThat(dailyBytesWithMoons(48, DAY)).as("idle-link-with-many-feeds").isLessThan(1_000_000);
+  }
+
+  @Test
+  @KnownBug("idle-link-with-short-bounds")
+  void soDoAFewFeedsWithShortStalenessBounds() {
+    assertThat(dailyBytesWithMoons(3, DAY)).isLessThan(1_000_000);
+    assertThat(dailyBytesWithMoons(3, 7 * HOUR))
+        .as("idle-link-with-short-bounds")
+        .isLessThan(1_000_000);
+  }
+
+  /** Between Earth and Mars, once the link has been idle for long enough to be at its quietest. */
+  private long dailyBytesWithMoons(int moons, long staleAfterMs) {
+    Blueprint blueprint =
+        moons(moons, staleAfterMs).link("earth", "mars", Hours.ALWAYS, RATE, 10, Noise.NONE);
+    world = new World(blueprint.capped(Integer.MAX_VALUE), 1).start();
+    run(2 * HOUR);
+    long before = cappedBytes();
+    run(30 * MINUTE);
+    assertThat(alarms()).isEmpty();
+    return 48 * (cappedBytes() - before);
+  }
+
+  private static Blueprint moons(int moons, long staleAfterMs) {
+    Blueprint blueprint = islands(List.of(ZonePattern.of("mars."), ZonePattern.of("*.moons.")));
+    for (int moon = 0; moon < moons; moon++) {
+      addIsland(blueprint, "moon" + moon, "m" + moon + ".moons.", List.of(), staleAfterMs);
+      blueprint.link("earth", "moon" + moon, Hours.ALWAYS, RATE, 5 * SECOND, Noise.NONE);
+    }
+    return blueprint;
   }
 
   /** A cap, however large, has all that crosses counted with its headers. */
@@ -179,15 +212,15 @@ class IdleLinkTest {
   private static Blueprint islands(List<ZonePattern> follow) {
     Blueprint blueprint = new Blueprint().speed(SPEED);
     for (String name : List.of("earth", "mars")) {
-      addIsland(blueprint, name, name + ".", follow);
+      addIsland(blueprint, name, name + ".", follow, DAY);
     }
     return blueprint;
   }
 
   private static void addIsland(
-      Blueprint blueprint, String name, String apex, List<ZonePattern> follow) {
+      Blueprint blueprint, String name, String apex, List<ZonePattern> follow, long staleAfterMs) {
     String text = "@ 300 IN SOA ns.@ root.@ 1 60 60 60 60\n@ 300 IN NS ns.@\n";
-    var zone = new OwnZone(ZoneFiles.parse(text.replace("@", apex), name), DAY);
+    var zone = new OwnZone(ZoneFiles.parse(text.replace("@", apex), name), staleAfterMs);
     blueprint.island(
         new Blueprint.Island(name, 1, List.of(Name.of(apex)), List.of(zone), follow, true));
   }

@@ -149,6 +149,25 @@ class KnownBugsTest {
     assertThat(served).as("fast-clock-delays-start").isTrue();
   }
 
+  /**
+   * The converter leaves a site the whole directory, and no wish for an excerpt. The simulation
+   * cannot run 0.4, so this site comes by that state as a founder of a fleet that was still small.
+   */
+  @Test
+  @KnownBug("site-keeps-the-whole-directory")
+  void aSiteThatBeganWithTheWholeDirectoryHearsOfNoJoinOnceTheFleetIsLarge() {
+    Fleet fleet = new Fleet(8, 10, 1);
+    Site founder = fleet.sites.get(2);
+    Site joiner = fleet.join();
+    IntStream.range(0, 3).forEach(_ -> fleet.join());
+    fleet.world.run(60_000);
+
+    Site novice = fleet.join();
+    fleet.world.run(30_000);
+    assertThat(Fleet.knows(joiner, novice)).isFalse();
+    assertThat(Fleet.knows(founder, novice)).as("site-keeps-the-whole-directory").isFalse();
+  }
+
   private void start(int earthNodes) {
     world = new World(linked(island("earth", earthNodes), island("mars", 1, "earth.")), 1).start();
     world.run(10_000);

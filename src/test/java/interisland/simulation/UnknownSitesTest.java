@@ -5,6 +5,7 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -307,6 +308,22 @@ class UnknownSitesTest {
     world.space.cutOff("s2", false);
     resolves("www.hq.");
     assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
+  @KnownBug("restored-headquarters-holds-back-all")
+  void aResumedHeadquartersAnswersItsOwnNamesWhileAKeeperIsAway() {
+    start("hq.", "owner.fleet.");
+    forget("hq", "late.hq.");
+    world.site("hq").resume();
+    reconnect();
+    world.space.cutOff("s0", true);
+    world.run(2 * MINUTE);
+    Status meanwhile = status("hq", "www.hq.");
+
+    reconnect();
+    resolves("www.hq.");
+    assertThat(meanwhile).as("restored-headquarters-holds-back-all").isEqualTo(Status.OK);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dtn.stream.Space.Hours;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
@@ -59,6 +60,21 @@ class AgentTest {
     space.run(DAY);
 
     assertThat((space.direction("a", "ion").bytes - before) / 3e6).isLessThan(1.15 + 2 * loss);
+  }
+
+  @Test
+  @KnownBug("first-loss-through-an-agent")
+  void theFirstBundleThatAWayLosesCostsNoRoundTrip() {
+    plan(ALWAYS, 10 * MINUTE, ALWAYS, RATE);
+    a.write("b", Channel.DELTA, 1, 100_000);
+    arrives(Channel.DELTA, 1, 11 * MINUTE);
+
+    int[] passed = {0};
+    space.direction("ion", "b").drop = () -> ++passed[0] == 10;
+    long began = space.elapsed();
+    a.write("b", Channel.DELTA, 1, 100_000);
+    arrives(Channel.DELTA, 2, 35 * MINUTE);
+    assertThat(space.elapsed() - began).as("first-loss-through-an-agent").isLessThan(11 * MINUTE);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import java.util.List;
@@ -40,6 +41,25 @@ class CatchUpTest {
     run.space.spareShare = 0;
     double arrived = run.catchUp();
     assertThat(run.applied()).isLessThan(arrived + 2).isLessThan(66);
+  }
+
+  @Test
+  @KnownBug("backlog-waits-behind-a-loss")
+  void oneLostDatagramDoesNotHoldUpABacklogUntilItsEnd() {
+    assertThat(readAfterFortySeconds(false)).isGreaterThan(Conjunction.MESSAGES / 2);
+    assertThat(readAfterFortySeconds(true))
+        .as("backlog-waits-behind-a-loss")
+        .isGreaterThan(Conjunction.MESSAGES / 2);
+  }
+
+  private static int readAfterFortySeconds(boolean losesOne) {
+    Conjunction run = new Conjunction(1, Noise.NONE, Noise.NONE, 1);
+    int[] sent = {0};
+    run.space.direction("earth", "orbiter").drop = () -> ++sent[0] == 500 && losesOne;
+    run.space.run(OPENS + LIGHT_TIME + 40 * SECOND);
+    int read = run.mars.read("earth", Channel.DELTA);
+    assertThat(run.catchUp()).isLessThan(72);
+    return read;
   }
 
   @Test

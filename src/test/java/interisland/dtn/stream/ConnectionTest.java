@@ -5,6 +5,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
@@ -60,6 +61,24 @@ class ConnectionTest {
     out.carrier = Carrier.CONNECTED;
     arrives(10 * SECOND);
     assertThat(a.status().neighbours().getFirst().resentPackets()).isZero();
+  }
+
+  /** It counts the least that TCP can add: 40 bytes of headers for each full segment. */
+  @Test
+  @KnownBug("cap-on-a-running-connection")
+  void aCapThatComesLaterCoversTheHeadersOfTcp() {
+    long cap = 1_000_000;
+    arrives(8 * SECOND);
+    space.run(MINUTE);
+    space.contacts.replaceAll(contact -> contact.capped(cap));
+    space.publish().run(SECOND);
+    long before = out.bytes;
+    a.write("b", Channel.REPLY, 20, 100_000);
+    space.run(10 * MINUTE);
+
+    long sent = out.bytes - before;
+    assertThat(sent).isBetween(cap / 2, cap);
+    assertThat(sent + sent / 1460 * 40).as("cap-on-a-running-connection").isLessThanOrEqualTo(cap);
   }
 
   private void arrives(long withinMs) {

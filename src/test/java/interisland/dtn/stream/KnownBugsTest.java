@@ -7,8 +7,10 @@ import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
+import interisland.dtn.bundle.Bundle;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,34 @@ class KnownBugsTest {
       longest = Math.max(longest, space.elapsed() - began);
     }
     return longest;
+  }
+
+  @Test
+  @KnownBug("site-acknowledges-twice")
+  void aSiteOfALargeFleetSendsItsAcknowledgementOnce() {
+    assertThat(repeatsOfASite(10)).isZero();
+    assertThat(repeatsOfASite(70)).as("site-acknowledges-twice").isZero();
+  }
+
+  /** Headquarters sends one message on a clean link. Its other sites need only be in the plan. */
+  private static long repeatsOfASite(int sites) {
+    Space space = new Space(1, 1).islands("hq");
+    for (int i = 0; i < sites; i++) {
+      space.islands("s" + i).link("hq", "s" + i, ALWAYS, RATE, 350, Noise.NONE);
+    }
+    Island hq = new Island(space.publish(), "hq");
+    Island site = new Island(space, "s0");
+    space.run(10 * SECOND);
+    space.recording = true;
+    hq.write("s0", Channel.DELTA, 1, 200);
+    space.run(MINUTE);
+    assertThat(site.read("hq", Channel.DELTA)).isOne();
+    List<ByteBuffer> sent =
+        space.recorded.stream()
+            .filter(each -> Bundle.decode(each).source().node() == 2)
+            .map(ByteBuffer::wrap)
+            .toList();
+    return sent.size() - sent.stream().distinct().count();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dtn.link.NeighbourStatus;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Modem;
@@ -50,6 +51,31 @@ class RealLinkTest {
     open(PLANNED, 100, loss(loss, burst));
     double leastMs = 1000 * 20_000 * 1.11 * 8000 / PLANNED / (1 - loss);
     assertThat(deliver(1000) / leastMs).isLessThan(1.2);
+  }
+
+  /** The first reports, which show how much came, are back after one round trip. */
+  @Test
+  @KnownBug("long-hop-finds-its-rate-slowly")
+  void aLongHopSettlesOnALowerRateWithinTwoRoundTrips() {
+    long rate = 64_000;
+    open(4 * rate, MINUTE, Noise.NONE.through(new Modem(rate, 1500)));
+    a.write("b", Channel.DELTA, 1000, 20_000);
+    space.run(4 * MINUTE);
+    long soon = hop().bitsPerSecond();
+
+    space.run(6 * MINUTE);
+    assertThat(hop().bitsPerSecond()).isBetween(rate * 7 / 10, rate * 13 / 10);
+    assertThat(soon).as("long-hop-finds-its-rate-slowly").isLessThan(rate * 13 / 10);
+  }
+
+  /** One round trip shows the loss, and the fragments then have to cross. */
+  @Test
+  @KnownBug("long-hop-finds-its-size-slowly")
+  void aLongHopFindsASmallerSizeWithinTwoRoundTrips() {
+    open(256_000, MINUTE, Noise.NONE.through(new Modem(256_000, 576)));
+    long first = deliver(1);
+    assertThat(deliver(1)).as("once the size is known").isLessThan(2 * MINUTE);
+    assertThat(first).as("long-hop-finds-its-size-slowly").isLessThan(5 * MINUTE);
   }
 
   @Test
