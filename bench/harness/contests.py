@@ -12,12 +12,13 @@ from harness import command, day, drain, network, steady
 from harness.lab import Lab
 from harness.load import ATTEMPTS, Figures, threads_for, workload_options
 from harness.machine import Failure, Layout, await_true, pinned
-from harness.peer import Peers
+from harness.peer import PEERS, Peers
 from harness.primary import Primary
 from harness.workload import Workload, records
 
 OURS = "interisland"
 SOCKETS = "sockets"
+SYSTEMS = OURS, SOCKETS, *PEERS
 UPDATES = 1_000_000
 UPDATES_OUTSTANDING = 1000
 
@@ -72,11 +73,17 @@ def lookups(system: str, options: Namespace, workload: Workload) -> Figures:
         return figures | {"restart_s": round(server.age_seconds(), 2)}
 
 
-def one_day(system: str, options: Namespace, workload: Workload, rate: int) -> Figures:
+def one_day(
+    system: str, options: Namespace, workload: Workload, rate: int, turn: day.Turn = day.Turn()
+) -> Figures:
+    """The system may also be the folder of another checkout."""
+    if system not in SYSTEMS:
+        options = Namespace(**vars(options) | {"checkout": Path(system)})
+        system = OURS if (options.checkout / "docs/guide/af-xdp.md").exists() else SOCKETS
     system, options = _resolved(system, options)
     with command.folder(options) as home:
         if system == OURS:
-            return day.run(options, workload, rate, home)
+            return day.run(options, workload, rate, home, turn)
         return _peer_day(system, options, workload, rate, home)
 
 

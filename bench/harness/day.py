@@ -27,19 +27,38 @@ LATE = "p99 over 50 ms"
 UNDRAINED = "the backlog did not drain"
 
 
-def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figures:
+class Turn:
+    """Where a day waits if it shares the machine with others. This one has the machine alone."""
+
+    def preparing(self, layout: Layout) -> Layout:
+        """Where the lab starts."""
+        return layout
+
+    def await_contact(self, lab: Lab, layout: Layout, rate: int) -> int:
+        """Called once the backlog is posted. Gives the day's rate."""
+        return rate
+
+    def await_load(self) -> None:
+        """Called just before the load starts."""
+
+
+def run(
+    options: Namespace, workload: Workload, rate: int, home: Path, turn: Turn = Turn()
+) -> Figures:
     threads = options.threads or threads_for(rate)
     layout = Layout.of(options.cpus, options.cores, threads)
     ticket_log = home / "tickets.txt"
     note("starting the lab")
     with (
         network.of(options, layout) as wires,
-        Lab(options, workload, layout, home, network=wires) as lab,
+        Lab(options, workload, turn.preparing(layout), home, network=wires) as lab,
     ):
         note("posting the backlog at Earth")
         began = time.monotonic()
         lab.post(workload.edits)
-        figures = {"rate": rate, "post_s": round(time.monotonic() - began, 1)}
+        post_s = round(time.monotonic() - began, 1)
+        rate = turn.await_contact(lab, layout, rate)
+        figures = {"rate": rate, "post_s": post_s}
         servers = lab.servers()
         with wires.load(
             layout.load,
@@ -54,6 +73,7 @@ def run(options: Namespace, workload: Workload, rate: int, home: Path) -> Figure
             tickets=ticket_log,
         ) as load:
             _send_backlog(lab, options.loss > 0)
+            turn.await_load()
             seen = _receive_backlog(lab, load, workload, options.kill)
         (home / "timeline.tsv").write_text(seen.tally.timeline())
         note(f"the load saw {seen.figures}")
