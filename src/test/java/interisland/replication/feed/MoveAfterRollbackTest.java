@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Head;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
@@ -51,6 +52,24 @@ class MoveAfterRollbackTest {
     assertThat(status()).isEqualTo(Status.MISS);
     assertThat(mars.alarms()).singleElement().asString().startsWith("forked-history earth");
     mars.order(new FeedCommand.Adopt("earth"));
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
+  /** Members would differ if only one that has restarted dropped it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdoptionBeforeEarthsListDropsItAtOnce(boolean restarted) {
+    rollBack.run();
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    sea.run(200_000);
+    moveAheadOfEarthsList();
+    if (restarted) {
+      mars.restart();
+    }
+
+    mars.order(new FeedCommand.Adopt("earth"));
+
+    assertThat(mars.zones().all()).noneMatch(zone -> zone.head().equals(held));
     sea.awaitEqual(FARM, luna, mars);
   }
 

@@ -1,8 +1,8 @@
 package interisland.replication.partial.wire;
 
 import interisland.dns.Name;
-import interisland.replication.feed.Ancestry;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.publish.Ancestry;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Stamp;
 
@@ -57,7 +57,10 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Whether its origin's list lacks the zone, and is later than this time of the origin's. */
+  /**
+   * Whether the origin's zone list lacks the zone, and was made after this time on the origin's
+   * clock.
+   */
   default boolean isUnlistedAfter(String origin, Name apex, long time) {
     return false;
   }
