@@ -130,6 +130,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [catch-up-bytes](catch-up-bytes.md) | every second of catch-up; repair from the start; framing |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
+| [last-seconds](last-seconds.md) | catch-up under loss; trials on an edit's cost; the link's targets, old and new |
 | [agents](agents.md) | another implementation's agent as a queue, and a day through ION |
 | [tcp](tcp.md) | large bundles by TCPCL version 4 and STCP |
 | [shared-letters](shared-letters.md) | one message for several islands |
@@ -148,10 +149,12 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [idle-sites](idle-sites.md) | what an idle site writes to its device, and what wakes it |
 | [small-sites](small-sites.md) | an idle gateway's writes and wake-ups, and its memory on a small machine |
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
 | [footprint](footprint.md) | an idle node's memory |
+| [peaks-of-a-drain](peaks-of-a-drain.md) | a drain's memory and writes by kind, and a whole island's restart |
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
 | [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
 | [health](health.md) | one judgement of an island's health |
@@ -169,11 +172,13 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-deeds-and-resume](checking-deeds-and-resume.md) | a second look at moves, hiding and `resume`, and the updates that no deed named |
 | [promises-at-2ed811c](promises-at-2ed811c.md) | each promise, and what checked it after the first fixes |
 | [promises-at-455922ac](promises-at-455922ac.md) | the same after more fixes, with power cuts, clocks, times and access |
+| [promises-at-5abc70d4](promises-at-5abc70d4.md) | the same for 0.5, with 2 million names, a drain, AF_XDP and 326 faults |
 | [record-false-alarms](record-false-alarms.md) | two reports of lost and repeated updates that were the judge's fault |
 | [loosened-checks](loosened-checks.md) | an independent judgement of the checks that were changed after they failed |
 | [changed-checks-of-0.5](changed-checks-of-0.5.md) | an independent judgement of every test and script that 0.5 deleted, retired or altered |
 | [limits-without-a-fix](limits-without-a-fix.md) | why some limits stay, and which have a fix left to try |
 | [simulation](simulation.md) | the faults that seeds found |
+| [twenty-thousand-seeds](twenty-thousand-seeds.md) | the last campaign, each failure by kind, and what a seed costs |
 | [checking-the-core-and-its-tests](checking-the-core-and-its-tests.md) | records under faults, a second look at floors, addresses and ages, and fades that tested nothing |
 | [checking-returns-and-whole-zones](checking-returns-and-whole-zones.md) | records under faults, a second look at drafts, patches, compressed twins and restores, and three checks made strict again |
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
@@ -398,6 +403,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `moved_zone_ages_only_from_the_news` | fixed | [notes](bugs/moved_zone_ages_only_from_the_news.md) |
 | `new_nsec3_salt_skips_serials` | fixed | [notes](bugs/new_nsec3_salt_skips_serials.md) |
 | `new_service_list_holds_up_other_zone` | open; a fix was undone | [notes](bugs/new_service_list_holds_up_other_zone.md) |
+| `million_names_outgrow_small_machine` | open | [notes](small-sites.md) |
+| `idle_gateway_wakes_often` | open | [notes](idle-sites.md) |
+| `dropping_held_names_writes_much` | open | [notes](moving-whole-zones.md) |
+| `answering_tickets_writes_more_as_they_grow` | open; at the script's size it fails narrowly, with 1.35 times against 1.3 | [notes](life-of-a-miss.md) |
 | `new_update_is_taken_for_a_repeat` | fixed | [notes](bugs/new_update_is_taken_for_a_repeat.md) |
 | `old_export_at_relay_revives_retired_key` | fixed | [notes](bugs/old_export_at_relay_revives_retired_key.md) |
 | `old_log_table_costs_salvage_newer_updates` | fixed | [notes](bugs/old_log_table_costs_salvage_newer_updates.md) |
@@ -554,6 +563,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `corrected_origin_clock_freshens_followed_zone` | partly fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `member_added_in_dispute_answers_wrongly` | fixed | [notes](bugs/member_added_in_dispute_answers_wrongly.md) |
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
+| `check_passes_new_key_before_switch` | open | [notes](bugs/check_passes_new_key_before_switch.md) |
 | `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
 | `moved_alias_misses_once_zone_is_partial` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |
@@ -622,6 +632,20 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `stopped-gateway-refuses-late` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
+| `last-seal-before-the-list` | fixed | [notes](bugs/last-seal-before-the-list.md) |
+| `unproven-copy-is-dropped` | fixed | [notes](bugs/unproven-copy-is-dropped.md) |
+| `streams-stall-after-an-exile` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `restored-names-pass-for-a-fork` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `directories-differ-after-a-rollback` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `bad-letter-outlasts-a-rollback` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `foreign-zone-outlasts-a-move` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `heavy-load-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `exile-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-reads-unnoticed-damage` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-takes-a-load-for-an-update` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-ignores-the-local-zones-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `added-member-lacks-second-copies` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `two-restores-in-an-instant` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `forget-ends-an-awaited-answer` | fixed | [notes](bugs/forget-ends-an-awaited-answer.md) |
 | `suffix_moved_in_two_orders_leaks_hidden_zone` | fixed | [notes](bugs/suffix_moved_in_two_orders_leaks_hidden_zone.md) |
@@ -767,7 +791,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K58. A renewed HTTP certificate is not used until a restart, and only raises `config-ignored`. `check` does not refuse a key that does not match the certificate. | fixed | [notes](bugs/k58-key-of-another-certificate.md) |
 | K59. A flood of new names comes from thousands of addresses, or a flood of aliases or outside names crosses a relay. The first cannot be told from demand, and the second queues ahead of other hosts' replies. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K60. Many names with colliding hashes are added to a zone. They share one shard that cannot split, and repacking it takes time and heap in proportion. | open | [notes](bugs/k60-colliding-names-share-a-shard.md) |
-| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | partly fixed: `retry_storm` | [notes](bugs/k61-retry-storm.md) |
+| K61. A fence round slows to 20 ms under heavy load, and clients retry. The retries keep the rounds slow, so the island stays collapsed until the load stops (99% late at 200,000 lookups a second, after the leader's death). | fixed for rounds of 12 ms: `retry_storm`; slower rounds and real networks are untried | [notes](bugs/k61-retry-storm.md) |
 | K62. Gateways lose power in turn, one every 10 s, during a drain on two-core machines. Up to 100% of lookups are refused, for 18 s at a time. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
 | K63. An earlier package is installed over a newer one. The gateway crashes at every start with `NoSuchMethodError`, as the newer start-up cache remains, although the guide says that you can go back. | fixed: `earlier_package_does_not_start` |  |
 | K64. A gateway restarts or joins while its cores are busy. It refuses lookups for a long time: up to 29 s in a drain, 39 s under overload, and 102 s for one new member. The island has no spare meanwhile. | partly fixed: `gateways_fail_in_turn_in_a_drain` | [notes](returning-in-a-draft.md#gateways-killed-in-turn) |
