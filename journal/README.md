@@ -8,6 +8,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | file | about |
 |---|---|
 | [worst-day-rate](worst-day-rate.md) | the highest rate on the worst day, beside the peers |
+| [headlines](headlines.md) | version 0.5 beside 0.4 and the peers, and fitting many days on one machine |
 | [batching-lookups](batching-lookups.md) | one rule for gathering lookups, one socket, and taking the tuning out |
 | [near-the-limit](near-the-limit.md) | what fails first near the highest rate, and the tuning that showed no gain |
 | [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
