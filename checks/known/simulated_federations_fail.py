@@ -19,7 +19,6 @@ KINDS = {
     "heavy-load-outlasts-the-limit": (5110404, "never answers"),
     "exile-outlasts-the-limit": (5105700, "never reaches"),
     "check-reads-unnoticed-damage": (5100045, "is damaged"),
-    "check-takes-a-load-for-an-update": (5108972, "LOAD_UNDOES_NO_UPDATE"),
     "check-ignores-the-local-zones-limit": (5101860, "RESTORE_PASSES_EVERY_SERIAL"),
     "added-member-lacks-second-copies": (5115442, "second copies"),
 }

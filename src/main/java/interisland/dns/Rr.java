@@ -125,4 +125,9 @@ public record Rr(Name owner, int type, int ttl, byte[] data) implements Comparab
   public String toString() {
     return owner + " " + ttl + " IN " + Rdata.typeName(type) + " " + Rdata.text(type, data);
   }
+
+  /** The record without its TTL, and without the case of the names in its data. */
+  public Rr essence() {
+    return new Rr(owner, type, 0, folded().data());
+  }
 }

@@ -142,7 +142,7 @@ public final class Founder {
     List<Command<?>> orders = new ArrayList<>(gateway.orders());
     for (ZoneSource source : gateway.zones()) {
       for (ZoneText text : ZoneFiles.readTexts(List.of(source.path()))) {
-        zones.add(new Genesis.OwnZone(text.zone(), source.staleAfterMs()));
+        zones.add(new Genesis.OwnZone(text.zone(), source.staleAfterMs(), text.base()));
         if (text.hidden()) {
           orders.add(new FeedCommand.Hide(List.of(new ZonePattern(text.zone().apex()))));
         }

@@ -92,7 +92,7 @@ final class Filing implements Story {
               if (zone != null && zone.whole()) {
                 List<Rr> records = new ArrayList<>();
                 zone.names().forEach(name -> records.addAll(zone.at(name)));
-                Base base = new LastUpdates(island.state().store()).baseOf(zone);
+                Base base = Base.of(zone);
                 files.add(new File(records, zones.random.nextInt(8) == 0 ? null : base));
               }
             });
@@ -109,8 +109,9 @@ final class Filing implements Story {
     Delta load = ZoneDifference.between(held, edited(file, held)).orElseThrow();
     try {
       if (!forced) {
-        var lastUpdate = new LastUpdates(island.state().store()).of(held);
-        LastUpdates.requireSeen(held, lastUpdate, file.base, load);
+        new LastUpdates(island.state().store())
+            .of(held)
+            .requireSeen(file.base, load.serial(), load, () -> false);
       }
     } catch (Refusal _) {
       return;
@@ -124,7 +125,7 @@ final class Filing implements Story {
         load.deletes().stream()
             .anyMatch(record -> record.owner().isWithin(hosts) && !touchedByForce.contains(record));
     List<Rr> adds = Stream.concat(Stream.of(load.soa()), load.adds().stream()).toList();
-    var change = new Transaction(apex, load.deletes(), adds, held.head().chain());
+    var change = new Transaction(apex, load.deletes(), adds, held.head().chain(), file.base);
     zones.referee.expect(
         desk,
         desk.gateway().updater().apply(List.of(change)),

@@ -301,9 +301,7 @@ final class Check {
   }
 
   private static Set<Rr> essence(List<Rr> records) {
-    return records.stream()
-        .map(record -> new Rr(record.owner(), record.type(), 0, record.folded().data()))
-        .collect(Collectors.toSet());
+    return records.stream().map(Rr::essence).collect(Collectors.toSet());
   }
 
   private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {

@@ -246,8 +246,14 @@ public final class ZoneRoutes implements RouteGroup {
           && !force
           && !dryRun
           && SerialGuard.isNumberedBy(island.state().island(), held)) {
-        Optional<Base> lastUpdate = readHere(() -> lastUpdates.of(held));
-        LastUpdates.requireSeen(held, lastUpdate, base, delta.get());
+        readHere(() -> lastUpdates.of(held))
+            .requireSeen(
+                base,
+                Serials.of(requireNonNull(file.soa())),
+                delta.get(),
+                () ->
+                    new EarlierUpdates(orders, island.ledger(), lastUpdates)
+                        .allow(held, delta.get()));
         ZoneDifference.requireNotOlder(held, file, delta.get());
       }
       if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
@@ -264,7 +270,7 @@ public final class ZoneRoutes implements RouteGroup {
                 + Integer.toUnsignedString(Serials.of(requireNonNull(held.soa()))));
       }
 
-      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
+      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held, base) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
           && attempt < LOAD_ATTEMPTS
@@ -300,9 +306,10 @@ public final class ZoneRoutes implements RouteGroup {
     }
   }
 
-  private @Nullable Refusal apply(Delta delta, Zone base) {
+  private @Nullable Refusal apply(Delta delta, Zone held, @Nullable Base base) {
     List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
-    var transaction = new Transaction(delta.apex(), delta.deletes(), adds, base.head().chain());
+    var transaction =
+        new Transaction(delta.apex(), delta.deletes(), adds, held.head().chain(), base);
     return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE).refusal();
   }
 
@@ -357,12 +364,11 @@ public final class ZoneRoutes implements RouteGroup {
   private void export(Call call) throws IOException {
     Zone zone = shownWhole(Orders.zone(call));
     boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
-    Base base = readHere(() -> lastUpdates.baseOf(zone));
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
     if (hidden) {
       out.write(ZoneText.HIDDEN_MARK + "\n");
     }
-    out.write(Base.MARK + base + "\n");
+    out.write(Base.MARK + Base.of(zone) + "\n");
     out.write(zone.soa() + "\n");
     for (Name owner : zone.names()) {
       for (Rr record : zone.at(owner)) {

@@ -25,14 +25,15 @@ import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import interisland.zone.file.Base;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an island starts from. Every founding node needs an equal one.
@@ -80,8 +81,12 @@ public record Genesis(
         0);
   }
 
-  /** A zone that the island is the origin of. */
-  public record OwnZone(Zone built, long staleAfterMs) {}
+  /** A zone that the island is the origin of, with its file's base if that names one. */
+  public record OwnZone(Zone built, long staleAfterMs, @Nullable Base base) {
+    public OwnZone(Zone built, long staleAfterMs) {
+      this(built, staleAfterMs, null);
+    }
+  }
 
   /**
    * Writes a node's first checkpoint, and returns its folder.
@@ -134,9 +139,7 @@ public record Genesis(
             Zones founded = made.state().zones().snapshot();
             LastUpdates files = new LastUpdates(store);
             zones.forEach(
-                zone ->
-                    files.added(
-                        requireNonNull(founded.get(zone.built().apex())), Optional.empty()));
+                zone -> files.added(requireNonNull(founded.get(zone.built().apex())), zone.base()));
           }
           orders.forEach(made.state()::applyAtFounding);
           made.state().finishEntry();
@@ -192,6 +195,9 @@ public record Genesis(
             input
                 .sized(requireNonNull(founded.get(zone.built().apex())).head().chain())
                 .u64(zone.staleAfterMs()));
+    zones.stream()
+        .filter(zone -> zone.base() != null)
+        .forEach(zone -> input.text(zone.built().apex() + " " + zone.base()));
     return Sha256.of(input.toBytes());
   }
 }

@@ -43,11 +43,9 @@ final class LargeUpload {
         whole.adds().stream()
             .collect(Collectors.partitioningBy(record -> record.type() == Type.SOA));
     for (Pieces.Part part : Pieces.cut(whole.deletes(), requireNonNull(soas.get(false)), recent)) {
-      parts.add(new Transaction(zone, part.deletes(), part.adds(), whole.base()).toPart(recent));
+      parts.add(whole.with(part.deletes(), part.adds()).toPart(recent));
     }
-    parts.add(
-        new Transaction(zone, List.of(), requireNonNull(soas.get(true)), whole.base())
-            .toPart(recent));
+    parts.add(whole.with(List.of(), requireNonNull(soas.get(true))).toPart(recent));
   }
 
   /** Gives an {@link Applied}. */

@@ -6,9 +6,8 @@ import interisland.dns.Serials;
 import interisland.origin.serial.Hold;
 import interisland.origin.serial.SerialLimit;
 import interisland.origin.zones.LastUpdates;
-import interisland.zone.file.Base;
+import interisland.origin.zones.Provenance;
 import interisland.zone.journal.Draft;
-import java.util.Optional;
 
 /** An own zone's draft during one command, with the rules that each of its changes must keep. */
 final class OpenZone {
@@ -45,9 +44,9 @@ final class OpenZone {
       return;
     }
     admit(change);
-    Optional<Base> lastUpdate = lastUpdates.of(draft.soa(), draft.head());
+    Provenance before = lastUpdates.of(draft.soa(), draft.head());
     apply.run();
-    lastUpdates.loaded(draft.soa(), draft.head(), lastUpdate);
+    lastUpdates.loaded(before, draft.soa(), draft.head(), transaction.fileBase());
   }
 
   private void admit(Change change) {

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
+import interisland.zone.file.Base;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
@@ -21,16 +22,40 @@ import org.xbill.DNS.Type;
  *
  * @param base empty for an update. For the load of a file, the chain hash of the only version that
  *     it may be applied to
+ * @param fileBase the base that the loaded file names, if any
  */
-public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] base) {
+public record Transaction(
+    Name zone, List<Rr> deletes, List<Rr> adds, byte[] base, @Nullable Base fileBase) {
   private static final byte[] ANY_BASE = {};
 
   public Transaction(Name zone, List<Rr> deletes, List<Rr> adds) {
-    this(zone, deletes, adds, ANY_BASE);
+    this(zone, deletes, adds, ANY_BASE, null);
   }
 
   static Transaction read(ByteReader in) {
-    return new Transaction(Name.fromWire(in.sized()), Rr.readList(in), Rr.readList(in), in.sized());
+    Name zone = Name.fromWire(in.sized());
+    List<Rr> deletes = Rr.readList(in);
+    List<Rr> adds = Rr.readList(in);
+    byte[] base = in.sized();
+    return new Transaction(zone, deletes, adds, base, readFileBase(in, base));
+  }
+
+  private static @Nullable Base readFileBase(ByteReader in, byte[] base) {
+    return base.length > 0 && in.u8() != 0 ? new Base(in.u32(), in.u64()) : null;
+  }
+
+  private void writeBases(ByteWriter out) {
+    out.sized(base);
+    if (isLoad() && fileBase != null) {
+      out.u8(1).u32(fileBase.serial()).u64(fileBase.chain());
+    } else if (isLoad()) {
+      out.u8(0);
+    }
+  }
+
+  /** Some of this transaction's edits. */
+  Transaction with(List<Rr> someDeletes, List<Rr> someAdds) {
+    return new Transaction(zone, someDeletes, someAdds, base, fileBase);
   }
 
   boolean isLoad() {
@@ -69,7 +94,8 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
    */
   byte[] toPart(@Nullable Zone recent) {
     boolean isBase = recent != null && isLoad() && Arrays.equals(base, recent.head().chain());
-    ByteWriter out = new ByteWriter().sized(base);
+    ByteWriter out = new ByteWriter();
+    writeBases(out);
     PackedPart.write(out, new Pieces.Part(deletes, adds), isBase ? recent : null);
     return out.finish();
   }
@@ -77,14 +103,15 @@ public record Transaction(Name zone, List<Rr> deletes, List<Rr> adds, byte[] bas
   static Transaction fromPart(byte[] bytes, Draft draft) {
     ByteReader in = new ByteReader(bytes);
     byte[] base = in.sized();
+    Base fileBase = readFileBase(in, base);
     Pieces.Part part = PackedPart.read(in, draft);
-    return new Transaction(draft.soa().owner(), part.deletes(), part.adds(), base);
+    return new Transaction(draft.soa().owner(), part.deletes(), part.adds(), base, fileBase);
   }
 
   void write(ByteWriter out) {
     out.sized(zone.wire());
     Rr.writeList(out, deletes);
     Rr.writeList(out, adds);
-    out.sized(base);
+    writeBases(out);
   }
 }

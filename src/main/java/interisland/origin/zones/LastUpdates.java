@@ -3,14 +3,13 @@ package interisland.origin.zones;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Cbor;
-import interisland.base.health.Refusal;
 import interisland.base.store.Store;
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.file.Base;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * loop owns it.
  */
 public final class LastUpdates {
-  /** The version that a file last made, and the last update before it, if there was one. */
-  private record Loaded(Base version, @Nullable Base lastUpdate) {}
+  /**
+   * The row of a zone that refuses updates, once its files have all that matters. Until then the
+   * row is empty.
+   */
+  private static final byte[] FILES_HAVE_ALL = {1};
 
   private final Store store;
 
@@ -30,81 +32,67 @@ public final class LastUpdates {
     this.store = store;
   }
 
-  /** Empty if only files have made the zone. */
-  public Optional<Base> of(Zone zone) {
+  public Provenance of(Zone zone) {
     return of(requireNonNull(zone.soa()), zone.head());
   }
 
-  /** The last update of the version of a zone that has this SOA and head. */
-  public Optional<Base> of(Rr soa, Head head) {
-    if (refusesUpdates(soa.owner())) {
-      return Optional.empty();
-    }
+  /** For the version of a zone that has this SOA and head. */
+  public Provenance of(Rr soa, Head head) {
     Base present = Base.of(soa, head);
-    byte[] row = store.get(key(OwnZones.LOADED, soa.owner()));
-    Loaded loaded = row == null ? null : Cbor.decode(row, Loaded.class);
-    return loaded != null && loaded.version.equals(present)
-        ? Optional.ofNullable(loaded.lastUpdate)
-        : Optional.of(present);
-  }
-
-  /** What an export of this version says that it has seen. */
-  public Base baseOf(Zone zone) {
-    return of(zone).orElseGet(() -> versionOf(zone));
-  }
-
-  /** Refuses to change a zone by a file whose base is not its last update. Any thread may call. */
-  public static void requireSeen(
-      Zone zone, Optional<Base> lastUpdate, @Nullable Base base, Delta load) {
-    Base last = lastUpdate.orElse(null);
-    // A replica cannot tell loads from updates, so its export names the version itself.
-    if (last == null || last.equals(base) || versionOf(zone).equals(base)) {
-      return;
+    Provenance loaded = lastLoad(soa.owner());
+    if (loaded != null && loaded.version().equals(present)) {
+      return loaded;
     }
-    String serial = Integer.toUnsignedString(last.serial());
-    String cause =
-        base == null
-            ? ("the file names no base, and %s was changed by other means than a load, last at serial %s."
-                    + " An export's base is its comment `%s...`. If a signer or another tool dropped that, give --base."
-                    + " If the zone is kept in files alone, run `interisland zone set %1$s --no-updates` once")
-                .formatted(zone.apex(), serial, Base.MARK)
-            : "the file's base is from serial %s, but %s was last changed by other means than a load at serial %s%s"
-                .formatted(
-                    Integer.toUnsignedString(base.serial()),
-                    zone.apex(),
-                    serial,
-                    base.serial() == last.serial() ? " of another history" : "");
-    throw new Refusal(
-        Refusal.Reason.CONFLICT,
-        "%s. The load would delete %,d records and add %,d, and may undo updates. Edit a fresh `zone export`, or check with --dry-run and give --force"
-            .formatted(cause, load.deletes().size(), load.adds().size()));
+    return Arrays.equals(store.get(key(OwnZones.NO_UPDATES, soa.owner())), FILES_HAVE_ALL)
+        ? new Provenance(present, null, null, null)
+        : Provenance.ofUpdate(present);
   }
 
-  /**
-   * Notes that a file made this version. The file has the updates up to {@code lastUpdate}, or the
-   * load was forced.
-   */
-  public void loaded(Rr soa, Head head, Optional<Base> lastUpdate) {
-    Loaded loaded = new Loaded(Base.of(soa, head), lastUpdate.orElse(null));
-    store.put(key(OwnZones.LOADED, soa.owner()), Cbor.encode(loaded));
+  /** The serial after which all of the zone's updates came, if that is known. */
+  public Optional<Integer> serialBeforeUpdates(Name apex) {
+    return Optional.ofNullable(lastLoad(apex))
+        .filter(loaded -> loaded.lastUpdate() == null)
+        .map(loaded -> loaded.version().serial());
   }
 
-  /** A zone has begun from a file, which may be an export that has updates in it. */
-  public void added(Zone zone, Optional<Base> lastUpdate) {
-    loaded(requireNonNull(zone.soa()), zone.head(), lastUpdate);
+  /** Notes that a file with this base made the version that has this SOA and head. */
+  public void loaded(Provenance before, Rr soa, Head head, @Nullable Base base) {
+    note(soa.owner(), before.afterLoad(Base.of(soa, head), base, refusesUpdates(soa.owner())));
+  }
+
+  /** A zone has begun from a file. One with a base is an export, and may have updates in it. */
+  public void added(Zone zone, @Nullable Base base) {
+    Base version = Base.of(zone);
+    note(zone.apex(), new Provenance(version, base, null, version.serial()));
+  }
+
+  private void note(Name apex, Provenance loaded) {
+    store.put(key(OwnZones.LOADED, apex), Cbor.encode(loaded));
+    if (refusesUpdates(apex)) {
+      refuseUpdates(apex, loaded);
+    }
+  }
+
+  private void refuseUpdates(Name apex, Provenance present) {
+    store.put(
+        key(OwnZones.NO_UPDATES, apex),
+        present.lastUpdate() == null ? FILES_HAVE_ALL : new byte[0]);
   }
 
   public boolean refusesUpdates(Name apex) {
     return store.probe(key(OwnZones.NO_UPDATES, apex)) != null;
   }
 
-  /** To refuse updates is the operator's word that the zone's files have all that matters. */
+  /** The updates that the zone has had stay guarded either way. */
   void setUpdates(Zone zone, boolean taken) {
+    Provenance present = of(zone);
     if (!taken) {
-      store.put(key(OwnZones.NO_UPDATES, zone.apex()), new byte[0]);
+      refuseUpdates(zone.apex(), present);
     } else if (refusesUpdates(zone.apex())) {
       store.delete(key(OwnZones.NO_UPDATES, zone.apex()));
-      added(zone, Optional.empty());
+      if (present.lastUpdate() == null) {
+        note(zone.apex(), present);
+      }
     }
   }
 
@@ -114,8 +102,9 @@ public final class LastUpdates {
     store.delete(key(OwnZones.NO_UPDATES, apex));
   }
 
-  private static Base versionOf(Zone zone) {
-    return Base.of(requireNonNull(zone.soa()), zone.head());
+  private @Nullable Provenance lastLoad(Name apex) {
+    byte[] row = store.get(key(OwnZones.LOADED, apex));
+    return row == null ? null : Cbor.decode(row, Provenance.class);
   }
 
   private static byte[] key(int table, Name apex) {

@@ -86,7 +86,7 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
 
   record SetBound(Name apex, long staleAfterMs) implements OwnZoneCommand {}
 
-  /** Whether the zone takes updates. If not, its files need no base. */
+  /** Whether the zone takes updates. If not, a file that undoes none needs no base. */
   record SetUpdates(Name apex, boolean taken) implements OwnZoneCommand {}
 
   /** Every secondary has the zone's present history, so it may be sent steps again. */

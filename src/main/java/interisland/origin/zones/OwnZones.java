@@ -21,7 +21,6 @@ import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -263,7 +262,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     lastUpdates.forget(apex);
     // A zone that comes from another origin may have its updates in it, whatever its file says.
     if (install.base() != null || !moved) {
-      lastUpdates.added(own(apex), Optional.ofNullable(install.base()));
+      lastUpdates.added(own(apex), install.base());
     }
     uploads.drop(apex);
     return serial(built);

@@ -265,7 +265,7 @@ final class ZoneCommands {
         names = "--updates",
         negatable = true,
         description =
-            "With --no-updates the zone is kept in files alone: it refuses updates, and a file needs no base.")
+            "With --no-updates the zone is kept in files alone: it refuses updates, and a file that undoes no earlier one needs no base.")
     private @Nullable Boolean updates;
 
     @Option(
@@ -296,7 +296,10 @@ final class ZoneCommands {
       }
       if (updates != null) {
         lines.add(
-            zone + (updates ? " takes updates." : " refuses updates, and its files need no base."));
+            zone
+                + (updates
+                    ? " takes updates."
+                    : " refuses updates, and its files need no base unless they undo an earlier update."));
       }
       if (incremental) {
         lines.add("Secondaries may get " + zone + " in steps.");

@@ -1,16 +1,19 @@
 package interisland.zone.file;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Head;
+import interisland.zone.Zone;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names the last update that a zone file has seen, by the version that the update made.
+ * Names the last change that a zone file has seen, by the version that the change made.
  *
  * @param chain the start of that version's hash chain, which no other history shares
  */
@@ -22,6 +25,11 @@ public record Base(int serial, long chain) {
 
   public static Base of(Rr soa, Head head) {
     return new Base(Serials.of(soa), ByteBuffer.wrap(head.chain()).getLong());
+  }
+
+  /** What an export of this version says that it has seen. */
+  public static Base of(Zone zone) {
+    return of(requireNonNull(zone.soa()), zone.head());
   }
 
   public static Base parse(String text) {

@@ -73,7 +73,7 @@ class SerialsStepTest {
       throws IOException {
     try (Converted made = Converted.of("earth", folder)) {
       Zone filed = requireNonNull(made.zones().get(Name.of("filed.earth.")));
-      assertThat(new LastUpdates(made.store()).of(filed)).isPresent();
+      assertThat(new LastUpdates(made.store()).of(filed).lastUpdate()).isNotNull();
     }
   }
 

@@ -2,13 +2,18 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import interisland.zone.file.Base;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No load undoes an update that its file has not seen, unless that very load is forced. */
 class KeptUpdatesIT {
@@ -106,7 +111,7 @@ class KeptUpdatesIT {
   }
 
   @Test
-  void aZoneThatIsKeptInFilesTakesAnyFileAndNoUpdate() throws Exception {
+  void aZoneThatIsKeptInFilesTakesNoUpdateAndAnyFileOnceOneHasHadItsUpdates() throws Exception {
     try (Drill drill = Drill.alone("no-updates", 1)) {
       RunningLab lab = drill.lab();
       lab.command("zone", "add", farm(drill, 1)).ok();
@@ -114,6 +119,9 @@ class KeptUpdatesIT {
       lab.command("zone", "set", "farm.earth.", "--no-updates").ok();
       assertThat(lab.command("update", "--zone=farm.earth.", "--add=a.farm.earth. 60 TXT a").err())
           .contains("takes no updates");
+      assertThat(lab.command("zone", "load", farm(drill, 8, BARN)).err()).contains("may undo");
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
+      lab.command("zone", "load", farm(drill, 9, "silo A 10.0.0.2"), "--force").ok();
       lab.command("zone", "load", farm(drill, 10, BARN)).ok();
 
       lab.command("zone", "set", "farm.earth.", "--updates").ok();
@@ -136,6 +144,127 @@ class KeptUpdatesIT {
       assertThat(lab.command("zone", "load", edited).err()).contains("names no base");
       assertThat(drill.outcome("earth-1", "laptop.earth.")).isEqualTo("ok");
     }
+  }
+
+  @Test
+  void refusingUpdatesLetsThroughOnlyAFileThatUndoesNoEarlierOne() throws Exception {
+    try (Drill drill = Drill.alone("earlier-updates", 1)) {
+      RunningLab lab = drill.lab();
+      String pump = "pump A 10.0.0.3";
+      lab.command("zone", "add", farm(drill, 1, BARN, "silo A 10.0.0.2")).ok();
+      lab.command("update", "--zone=farm.earth.", "--delete=barn.farm.earth. 60 A 10.0.0.1").ok();
+      lab.command("update", "--zone=farm.earth.", "--add=pump.farm.earth. 60 A 10.0.0.3").ok();
+      for (String order : List.of("--no-updates", "--updates", "--no-updates")) {
+        lab.command("zone", "set", "farm.earth.", order).ok();
+        assertThat(lab.command("zone", "load", farm(drill, 10)).err()).contains("may undo");
+        assertThat(lab.command("zone", "load", farm(drill, 10, BARN, pump)).err())
+            .contains("may undo");
+      }
+
+      lab.command("zone", "load", farm(drill, 10, pump)).ok();
+      restore(drill);
+      lab.command("zone", "load", farm(drill, exportedSerial(lab) + 1)).ok();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTwoExportsThatWereGivenOneSerialOnlyTheFirstIsLoaded(boolean updated) throws Exception {
+    try (Drill drill = Drill.alone("two-exports-" + updated, 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      if (updated) {
+        drill.add("earth-1", LAPTOP);
+      }
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, export, 3, "alpha")).ok();
+
+      assertThat(lab.command("zone", "load", edited(drill, export, 3, "beta")).err())
+          .contains("may lack another load");
+      assertThat(drill.outcome("earth-1", "alpha.farm.earth.")).isEqualTo("ok");
+      String fresh = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, fresh, 3, "beta")).ok();
+    }
+  }
+
+  @Test
+  void anExportIsStaleWhateverItsSerialOnceALaterOneOrAForcedFileIsLoaded() throws Exception {
+    try (Drill drill = Drill.alone("later-export", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      String first = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, first, 3, "alpha")).ok();
+      String second = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, second, 4, "beta")).ok();
+
+      assertThat(lab.command("zone", "load", edited(drill, first, 100, "alpha")).err())
+          .contains("another file has since");
+      lab.command("zone", "load", farm(drill, 5, BARN), "--force").ok();
+      assertThat(lab.command("zone", "load", edited(drill, second, 100, "beta")).err())
+          .contains("another file has since");
+    }
+  }
+
+  @Test
+  void theUpdatesThatAnExportOfAnEarlierLifeBringsAreGuarded() throws Exception {
+    try (Drill drill = Drill.alone("earlier-life", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "remove", "farm.earth.").ok();
+      lab.command("zone", "add", farm(drill, 10)).ok();
+      lab.command("zone", "load", edited(drill, export, 11, "alpha")).ok();
+
+      assertThat(lab.command("zone", "load", farm(drill, 12)).err()).contains("names no base");
+      assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void anIslandThatIsFormedFromAnExportKeepsItsBase(@TempDir Path folder) throws Exception {
+    String zone = "$ORIGIN earth.\n$TTL 60\n@ SOA ns ops %d 600 60 3600 60\n@ NS ns.test.\n";
+    String export = Base.MARK + "4-0123456789abcdef\n" + zone.formatted(4) + "laptop A 10.0.0.7\n";
+    Path file = Files.writeString(folder.resolve("earth.zone"), export);
+    String island = "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['%s']\n".formatted(file);
+    try (Drill drill = new Drill(RunningLab.up("formed-from-export", island))) {
+      assertThat(drill.lab().command("zone", "load", save(drill, zone.formatted(100))).err())
+          .contains("names no base");
+      drill.lab().command("zone", "load", save(drill, export + BARN + "\n")).ok();
+      assertThat(drill.outcome("earth-1", "laptop.earth.")).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  @KnownBug("KL2")
+  void aSecondExportOfOneVersionIsRefusedThoughItsSerialIsHigher() throws Exception {
+    try (Drill drill = Drill.alone("higher-copy", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      String other = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, export, 3, "alpha")).ok();
+      var _ = lab.command("zone", "load", edited(drill, other, 4, "beta"));
+      assertThat(drill.outcome("earth-1", "alpha.farm.earth.")).as("KL2").isEqualTo("ok");
+    }
+  }
+
+  /** An export with another serial and one more host. */
+  private static Path edited(Drill drill, String export, int serial, String host)
+      throws IOException {
+    return save(
+        drill,
+        export.replaceFirst(" \\d+ 600 ", " " + serial + " 600 ")
+            + host
+            + ".farm.earth. 60 A 10.0.0.9\n");
+  }
+
+  private static int exportedSerial(RunningLab lab) {
+    String comment =
+        lab.command("zone", "export", "farm.earth.").ok().lines().findFirst().orElseThrow();
+    return Base.parse(comment.substring(Base.MARK.length())).serial();
   }
 
   private static Path save(Drill drill, String text) throws IOException {
