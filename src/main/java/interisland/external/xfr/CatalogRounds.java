@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * It is not replicated. The state loop owns it.
  */
 final class CatalogRounds {
-  private record Wait(
-      long since, Set<Name> unread, Set<Name> replied, CompletableFuture<Set<Name>> over) {}
+  private record Wait(long since, Set<Name> unread, CompletableFuture<Boolean> over) {}
 
   private final Consumer<Name> makeDue;
 
@@ -45,28 +43,21 @@ final class CatalogRounds {
     queued.add(catalog);
   }
 
-  /**
-   * Ends once each of these has had a check that began after now, and gives those that were read.
-   * No other wait may be on.
-   */
-  CompletableFuture<Set<Name>> afterChecksOf(List<Name> others) {
-    Wait next =
-        new Wait(nextTurn(), new HashSet<>(others), new TreeSet<>(), new CompletableFuture<>());
+  /** Ends once each of these has had a check that began after now. No other wait may be on. */
+  CompletableFuture<Boolean> afterChecksOf(List<Name> others) {
+    Wait next = new Wait(nextTurn(), new HashSet<>(others), new CompletableFuture<>());
     wait = next;
     others.forEach(makeDue);
     return next.over;
   }
 
   /**
-   * Notes that a catalog was checked. A failed check counts too, so that a silent primary holds up
-   * no other catalog.
+   * Notes that a catalog was checked. A failed check counts too, since a {@link SecondLook}
+   * follows.
    */
-  void checked(Name catalog, long beganAt, boolean replied) {
+  void checked(Name catalog, long beganAt) {
     if (wait != null && beganAt > wait.since) {
       wait.unread.remove(catalog);
-      if (replied) {
-        wait.replied.add(catalog);
-      }
     }
   }
 
@@ -75,7 +66,7 @@ final class CatalogRounds {
     Wait present = wait;
     if (present != null && present.unread.stream().noneMatch(isCatalog)) {
       wait = null;
-      present.over.complete(present.replied);
+      present.over.complete(true);
       queued.forEach(makeDue);
       queued.clear();
     }

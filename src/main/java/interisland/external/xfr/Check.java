@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -366,7 +367,8 @@ final class Check {
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
     Enrolment enrolment = new Enrolment(upstream, source);
-    List<UpstreamCommand> commands = enrolment.commands(soa, members, beganAt, rounds.isTaken());
+    List<UpstreamCommand> commands =
+        enrolment.commands(soa, new TreeMap<>(members), beganAt, rounds.isTaken());
     if (enrolment.possibleHeirs.isEmpty()) {
       return proposeInTurn(commands);
     }
@@ -375,14 +377,23 @@ final class Check {
           new SecondLook(replica, upstream, soas, this::copyOf, source, enrolment.leaving);
       return rounds
           .afterChecksOf(enrolment.possibleHeirs)
-          .thenCompose(replied -> look.requireStillGone(soa, replied))
-          .thenCompose(_ -> proposeInTurn(commands));
+          .thenCompose(_ -> look.requireStillGone(soa))
+          .thenCompose(_ -> proposeInTurn(commands))
+          .exceptionallyComposeAsync(
+              failure ->
+                  proposeInTurn(
+                          Failures.cause(failure) instanceof SecondLook.Unsure
+                              ? new Enrolment(upstream, source)
+                                  .commands(soa, members, beganAt, true)
+                              : List.of())
+                      .thenCompose(_ -> CompletableFuture.failedFuture(failure)),
+              replica.loop());
     }
     rounds.queue(apex);
     return proposeInTurn(commands)
         .thenComposeAsync(
             _ -> {
-              rounds.checked(apex, turn, true);
+              rounds.checked(apex, turn);
               return CompletableFuture.failedFuture(FollowedZones.overtaken());
             },
             replica.loop());

@@ -32,7 +32,8 @@ final class Enrolment {
    * Call it once. It takes the members that need no change out of the map. The last command is a
    * {@link UpstreamCommand.Catalogued}, unless a removal is put off.
    *
-   * @param putOff whether to leave out a removal that has {@link #possibleHeirs}
+   * @param putOff whether to leave out a removal that has {@link #possibleHeirs}. A member with a
+   *     known heir still passes to it
    */
   List<UpstreamCommand> commands(
       Rr soa, SortedMap<Name, Source> members, long confirmedAt, boolean putOff) {
@@ -88,6 +89,11 @@ final class Enrolment {
       commands.add(new UpstreamCommand.Enrol(catalog, List.of(), some, revision()));
     }
     if (unfinished) {
+      List<Name> inherited =
+          leaving.stream().filter(member -> !upstream.ignored.at(member).isEmpty()).toList();
+      for (List<Name> some : batches(inherited)) {
+        commands.add(new UpstreamCommand.Bequeath(catalog, some, revision()));
+      }
       return commands;
     }
     String ignored =

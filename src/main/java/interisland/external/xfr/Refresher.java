@@ -241,7 +241,7 @@ public final class Refresher implements Notifications {
                 return Agenda.Next.NEVER;
               }
               if (source.catalog() && (failure == null || !Check.isOurs(failure))) {
-                rounds.checked(apex, check.turn, failure == null);
+                rounds.checked(apex, check.turn);
               }
               if (failure != null) {
                 note(source, failure, check.beganAt);

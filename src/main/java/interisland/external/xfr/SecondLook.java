@@ -18,15 +18,23 @@ import java.util.function.Function;
 
 /**
  * Makes sure, just before members are removed, that none has moved on while the catalogs were
- * checked. It goes round the catalogs until none has changed, so that the versions which it has
- * read were all current at one moment. Its steps run on the state loop.
+ * checked. It goes round the catalogs until the versions which it has read were all current at one
+ * moment. Its steps run on the state loop.
  */
 final class SecondLook {
-  /**
-   * Catalogs that never rest must not hold up a removal for good. To be missed, a member would have
-   * to move during every pass.
-   */
   private static final int MOST_PASSES = 4;
+
+  /** The members may be in a catalog that could not be read, or not at one moment with the rest. */
+  static final class Unsure extends RuntimeException {
+    private Unsure(List<Name> leaving, String cause) {
+      super(
+          "%d member(s) have left it, among them %s, and stay for now as they may have moved: %s"
+              .formatted(leaving.size(), leaving.getFirst(), cause),
+          null,
+          false,
+          false);
+    }
+  }
 
   private final StateContext replica;
   private final Upstream upstream;
@@ -35,7 +43,7 @@ final class SecondLook {
   private final Source own;
   private final List<Name> leaving;
 
-  /** The version last read of each catalog that still replies. */
+  /** The version last read of each catalog. */
   private final Map<Source, Optional<Rr>> read = new LinkedHashMap<>();
 
   /** The leaving members that another catalog was seen to list. They must pass to one. */
@@ -57,42 +65,52 @@ final class SecondLook {
   }
 
   /**
-   * Fails if a leaving member is listed where the log does not know it to be.
+   * Fails if a leaving member is listed where the log does not know it to be, or with {@link
+   * Unsure} if it may be.
    *
    * @param soa the version of their own catalog that dropped them
-   * @param replied the other catalogs that have been read since
    */
-  CompletableFuture<?> requireStillGone(Rr soa, Set<Name> replied) {
+  CompletableFuture<?> requireStillGone(Rr soa) {
     read.put(own, Optional.of(soa));
-
-    for (Name apex : replied) {
-      Source other = upstream.source(apex);
-      if (other != null && other.catalog()) {
+    for (Source other : upstream.sources()) {
+      if (other.catalog() && !other.apex().equals(own.apex())) {
         read.put(
-            other, Optional.ofNullable(upstream.catalogs.get(apex)).map(Catalogs.Catalog::soa));
+            other,
+            Optional.ofNullable(upstream.catalogs.get(other.apex())).map(Catalogs.Catalog::soa));
       }
     }
     leaving.stream().filter(this::hasHeir).forEach(inherited::add);
-    return pass(1)
+    return pass(1, read.keySet())
         .thenRunAsync(() -> require(inherited.stream().allMatch(this::hasHeir)), replica.loop());
   }
 
-  private CompletableFuture<Boolean> pass(int number) {
-    CompletableFuture<Boolean> changed = completedFuture(false);
+  /**
+   * Ends with a pass in which no catalog has changed, or with two in which only one has. The others
+   * then stood still while that one was read.
+   */
+  private CompletableFuture<Boolean> pass(int number, Set<Source> changedBefore) {
+    Set<Source> changed = new HashSet<>();
+    CompletableFuture<Boolean> looks = completedFuture(false);
     for (Source catalog : List.copyOf(read.keySet())) {
-      changed =
-          changed.thenComposeAsync(
-              earlier -> look(catalog).thenApply(now -> earlier || now), replica.loop());
+      looks =
+          looks.thenComposeAsync(
+              _ -> look(catalog).thenApply(differs -> differs && changed.add(catalog)),
+              replica.loop());
     }
-    return changed.thenComposeAsync(
-        any -> any && number < MOST_PASSES ? pass(number + 1) : completedFuture(any),
+    return looks.thenComposeAsync(
+        _ -> {
+          if (changed.isEmpty() || (changed.size() == 1 && changed.equals(changedBefore))) {
+            return completedFuture(true);
+          }
+          if (number == MOST_PASSES) {
+            throw new Unsure(leaving, "several catalogs change faster than they can be read");
+          }
+          return pass(number + 1, changed);
+        },
         replica.loop());
   }
 
-  /**
-   * Gives whether the catalog has changed. Another catalog that fails counts as changed, since
-   * failing may take long.
-   */
+  /** Gives whether the catalog has changed. */
   private CompletableFuture<Boolean> look(Source catalog) {
     return requireNonNull(read.get(catalog))
         .map(soa -> soas.ask(catalog.primary(), soa).thenApply(soa::sameData))
@@ -103,8 +121,10 @@ final class SecondLook {
               if (catalog.equals(own) || Check.isOurs(failure)) {
                 return CompletableFuture.failedFuture(failure);
               }
-              read.remove(catalog);
-              return completedFuture(true);
+              throw new Unsure(
+                  leaving,
+                  "the catalog %s cannot be read (%s). Mend that, or run `interisland primary remove %1$s`"
+                      .formatted(catalog.apex(), DnsClient.explain(failure)));
             },
             replica.loop());
   }

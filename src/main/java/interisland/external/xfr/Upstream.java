@@ -257,6 +257,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case Enrol enrol -> enrol(enrol);
+      case UpstreamCommand.Bequeath bequeath -> bequeath(bequeath);
       case UpstreamCommand.Holding holding -> {
         requireCurrent(holding.catalog());
         catalogs.revise(holding.catalog().apex(), holding.revision());
@@ -424,6 +425,16 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.count(catalog, left, sourceCount - kept);
   }
 
+  private void bequeath(UpstreamCommand.Bequeath order) {
+    List<Name> inherited = order.members().stream().filter(apex -> heir(apex) != null).toList();
+    enrol(new Enrol(order.catalog(), inherited, List.of(), order.revision()));
+  }
+
+  /** The member's entry in another catalog, to which it may pass. */
+  private @Nullable Source heir(Name apex) {
+    return foreign(apex) != null ? null : ignored.at(apex).stream().findFirst().orElse(null);
+  }
+
   private void join(Source member) {
     Name catalog = requireNonNull(member.member()).catalog();
     Source old = sources.get(member.apex());
@@ -439,8 +450,8 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    * is served throughout.
    */
   private void release(Name apex, Name catalog) {
-    Source heir = ignored.at(apex).stream().findFirst().orElse(null);
-    if (heir == null || foreign(apex) != null) {
+    Source heir = heir(apex);
+    if (heir == null) {
       LOG.info("{} has left the catalog {}, and is removed", apex, catalog);
       unfollow(apex, true);
       return;

@@ -74,6 +74,13 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
       implements UpstreamCommand {}
 
   /**
+   * Passes members that have left a catalog to others that list them. It removes none.
+   *
+   * @param revision as in {@link Enrol}
+   */
+  record Bequeath(Source catalog, List<Name> members, long revision) implements UpstreamCommand {}
+
+  /**
    * All of a catalog's changes are made, apart from those that {@code ignored} describes and any
    * that are held.
    *

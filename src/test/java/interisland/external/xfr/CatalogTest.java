@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Message;
 
 class CatalogTest {
   private static final String VERSION = "version.cat. 0 IN TXT 2";
@@ -406,12 +407,78 @@ class CatalogTest {
         .count();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"silent", "refusing", "broken"})
+  void aMemberStaysWhileTheCatalogThatItMovedToCannotBeRead(String fault) {
+    publishOther(1);
+    Head before = one().head();
+    switch (fault) {
+      case "silent" ->
+          rig.dialer.script = request -> isFor(request, "other.") ? List.of() : rig.answer(request);
+      case "refusing" -> rig.zones.remove(Name.of("other."));
+      default -> rig.serve("other.", 2);
+    }
+    publish(2, VERSION, TWO);
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+    assertThat(rig.replica.state.alarms().active())
+        .anyMatch(alarm -> alarm.cause().contains("primary remove other."));
+
+    rig.dialer.script = rig::answer;
+    publishOther(3, "one");
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(one().head()).isEqualTo(before);
+    assertThat(rig.upstream.source(one().apex()).isMemberOf(Name.of("other."))).isTrue();
+    assertThat(rig.alarms()).isEmpty();
+  }
+
   @Test
-  void aCatalogThatFailsHoldsUpNoRemovalOfAnother() {
+  void aRemovalThatWaitedForACatalogIsMadeOnceThatIsBack() {
     publishOther(1);
     rig.zones.remove(Name.of("other."));
     publish(2, VERSION, TWO);
+    assertThat(zones()).contains("one.earth.");
+    publishOther(2);
+    rig.scheduler.runFor(Rig.REFRESH_MS);
     assertThat(zones()).containsExactly("earth.", "two.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aCatalogThatFailsHoldsUpNoMoveBetweenOthers() {
+    rig.follow("refused.", true);
+    publishOther(1, "one");
+    publish(2, VERSION, TWO);
+    assertThat(rig.upstream.source(one().apex()).isMemberOf(Name.of("other."))).isTrue();
+  }
+
+  @Test
+  void aMemberThatMovesDuringEveryPassStays() {
+    List<String> catalogs = List.of("left.", "right.");
+    for (String catalog : catalogs) {
+      rig.serve(catalog, 1, "version." + catalog + " 0 IN TXT 2");
+      rig.follow(catalog, true);
+    }
+    Head before = one().head();
+    rig.dialer.script =
+        request -> {
+          for (String catalog : catalogs) {
+            String entry = isFor(request, catalog) ? " 0 IN TXT moved" : " 0 IN PTR one.earth.";
+            rig.serve(
+                catalog,
+                rig.dialer.requests.size(),
+                "version." + catalog + " 0 IN TXT 2",
+                "a.zones." + catalog + entry);
+          }
+          return rig.answer(request);
+        };
+    publish(2, VERSION, TWO);
+    assertThat(zones()).containsExactly("earth.", "one.earth.", "two.earth.");
+    assertThat(one().head()).isEqualTo(before);
+  }
+
+  private static boolean isFor(Message request, String zone) {
+    return request.getQuestion().getName().toString().equals(zone);
   }
 
   @Test
