@@ -236,7 +236,7 @@ paths:
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
         - {name: local, in: query, schema: {type: boolean}, description: "Serve it at this island alone, under any name."}
         - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
-        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -265,9 +265,9 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base is not the last update."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base lacks an update or another load."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
-        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -294,7 +294,7 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound."}
-        - {name: updates, in: query, schema: {type: boolean}, description: "If false, the zone refuses updates, and a load needs no base."}
+        - {name: updates, in: query, schema: {type: boolean}, description: "If false, the zone refuses updates, and a load that undoes no earlier one needs no base."}
         - {name: incremental, in: query, schema: {type: boolean}, description: "Send secondaries steps again, after a restore."}
       responses:
         "200":
