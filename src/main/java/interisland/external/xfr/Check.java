@@ -1,9 +1,9 @@
 package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.CommandSeries;
@@ -13,6 +13,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.external.xfr.TransferReader.Deltas;
+import interisland.external.xfr.TransferReader.FirstDeltas;
 import interisland.external.xfr.TransferReader.NothingNewer;
 import interisland.external.xfr.TransferReader.Result;
 import interisland.external.xfr.TransferReader.Whole;
@@ -20,10 +21,6 @@ import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
-import interisland.zone.journal.PackedPart;
-import interisland.zone.journal.Pieces;
-import interisland.zone.journal.Weigher;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -34,6 +31,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,19 +42,36 @@ import org.xbill.DNS.Type;
 
 /**
  * One attempt to bring a zone or a catalog up to date: the SOA, then IXFR, then AXFR if that did
- * not do. Its steps run on the state loop, apart from reading, comparing and encoding whole zones.
+ * not do. A whole copy is reached serial by serial, wherever the primary's IXFR leads to it. Its
+ * steps run on the state loop, apart from reading, comparing and encoding whole zones.
  */
 final class Check {
   private static final Logger LOG = LoggerFactory.getLogger(Check.class);
-
-  /** A command takes deltas up to this many edits. */
-  private static final int EDITS_A_COMMAND = 500;
 
   /** The primary's serial is not one that may follow ours. */
   static final class Behind extends RuntimeException {
     Behind(String cause) {
       super(cause, null, false, false);
     }
+  }
+
+  /** The primary has the next serials, so its whole copy must not take their place. */
+  static final class Stuck extends RuntimeException {
+    Stuck(Throwable failure) {
+      super(
+          "its IXFR could not be taken: %s. It is tried again, unless you skip its serials with `interisland rewind`"
+              .formatted(DnsClient.explain(failure)),
+          null,
+          false,
+          false);
+    }
+  }
+
+  /** What came of one IXFR towards a copy. */
+  private enum Steps {
+    TAKEN,
+    NONE,
+    FAILED
   }
 
   private final StateContext replica;
@@ -67,6 +82,7 @@ final class Check {
   private final DnsClient client;
   private final Source source;
   private final Name apex;
+  private final Advances advances;
 
   /** Whatever the primary says was true at this time or later. */
   final long beganAt;
@@ -95,6 +111,7 @@ final class Check {
     this.source = source;
     apex = source.apex();
     beganAt = replica.clock().now();
+    advances = new Advances(source, beganAt);
     turn = rounds.nextTurn();
   }
 
@@ -150,27 +167,70 @@ final class Check {
             theirs ->
                 theirs.isEmpty()
                     ? usual.get()
-                    : catchUp(held, Serials.of(requireNonNull(theirs.get().soa())))
-                        .thenComposeAsync(_ -> adopt(theirs.get(), true), replica.loop()),
+                    : catchUp(theirs.get(), false, true)
+                        .thenComposeAsync(
+                            _ -> adopt(theirs.get(), serial(theirs.get()) == Serials.of(held)),
+                            replica.loop()),
             replica.loop());
   }
 
-  /** Takes the deltas up to a serial, if the primary has them. Otherwise the copy must do. */
-  private CompletableFuture<Boolean> catchUp(Rr held, int serial) {
-    if (source.catalog() || !Serials.isNewer(serial, Serials.of(held))) {
+  /**
+   * Takes each serial up to that of the copy. They are left to the copy only if the primary's IXFR
+   * does not lead there, or fails twice though the primary replies in between.
+   *
+   * @param checked whether our records are in doubt, so that the deltas must be seen to end at the
+   *     copy's
+   */
+  private CompletableFuture<Boolean> catchUp(Zone theirs, boolean checked, boolean firstTry) {
+    Zone ours = source.catalog() ? null : upstream.zones.get(apex);
+    if (ours == null || !Serials.isNewer(serial(theirs), serial(ours))) {
       return completedFuture(false);
     }
-    return transfer(source, SoaQueries.ixfr(client, held), OptionalInt.of(Serials.of(held)))
-        .thenComposeAsync(
-            result -> {
-              List<Delta> all = result instanceof Deltas deltas ? deltas.deltas() : List.of();
-              int count = all.stream().map(Delta::serial).toList().indexOf(serial) + 1;
-              return advance(Serials.of(held), all.subList(0, count));
-            },
-            replica.loop())
-        .exceptionallyCompose(
+    Rr held = requireNonNull(ours.soa());
+    return inBackground(() -> new Goal(ours, theirs, checked))
+        .thenComposeAsync(goal -> stepTowards(ours, goal), replica.loop())
+        .exceptionallyComposeAsync(
             failure ->
-                isOurs(failure) ? CompletableFuture.failedFuture(failure) : completedFuture(false));
+                forbidsCopy(failure)
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(Steps.FAILED),
+            replica.loop())
+        .thenComposeAsync(
+            steps -> {
+              if (steps == Steps.FAILED && firstTry) {
+                return soas.ask(source.primary(), held)
+                    .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
+              }
+              return steps == Steps.TAKEN ? catchUp(theirs, checked, true) : completedFuture(false);
+            },
+            replica.loop());
+  }
+
+  /**
+   * Takes one IXFR's deltas. They need no admission, since the copy that they lead to has had it.
+   */
+  private CompletableFuture<Steps> stepTowards(Zone ours, Goal goal) {
+    return changesAfter(requireNonNull(ours.soa()), goal)
+        .thenApplyAsync(
+            result ->
+                result instanceof FirstDeltas some
+                    ? advances.commands(serial(ours), some.deltas(), false, ours)
+                    : List.<UpstreamCommand>of(),
+            replica.background())
+        .thenCompose(
+            commands ->
+                proposeInTurn(commands)
+                    .thenApply(_ -> commands.isEmpty() ? Steps.NONE : Steps.TAKEN));
+  }
+
+  /** Whether the check ends with this failure of an IXFR, and does not turn to the whole copy. */
+  private boolean forbidsCopy(Throwable failure) {
+    return isOurs(failure)
+        || (Failures.cause(failure) instanceof Stuck && !upstream.zones.isRewound(apex));
+  }
+
+  private static int serial(Zone zone) {
+    return Serials.of(requireNonNull(zone.soa()));
   }
 
   /** Whether the primary has our serial. False if its serial is newer; any other throws. */
@@ -182,20 +242,10 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> takeChanges(Rr held) {
-    int ours = Serials.of(held);
-    return transfer(source, SoaQueries.ixfr(client, held), OptionalInt.of(ours))
-        .thenComposeAsync(
-            result ->
-                switch (result) {
-                  case NothingNewer _ ->
-                      throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
-                  case Whole whole -> adopt(whole.zone(), false);
-                  case Deltas deltas -> advance(ours, deltas.deltas());
-                },
-            replica.loop())
+    return takeSteps(held)
         .exceptionallyComposeAsync(
             failure -> {
-              if (isOurs(failure)) {
+              if (forbidsCopy(failure)) {
                 return CompletableFuture.failedFuture(failure);
               }
               LOG.info(
@@ -208,8 +258,28 @@ final class Check {
             replica.loop());
   }
 
+  /** Takes as many IXFRs as the heap makes necessary. */
+  private CompletableFuture<Boolean> takeSteps(Rr held) {
+    return changesAfter(held, null)
+        .thenComposeAsync(
+            result ->
+                switch (result) {
+                  case NothingNewer _ ->
+                      throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
+                  case Whole whole -> adopt(whole.zone(), false);
+                  case Deltas all -> advance(Serials.of(held), all.deltas(), true);
+                  case FirstDeltas some -> advance(Serials.of(held), some.deltas(), false);
+                },
+            replica.loop());
+  }
+
   private CompletableFuture<Boolean> takeWhole() {
-    return copy().thenComposeAsync(theirs -> adopt(theirs, false), replica.loop());
+    return copy()
+        .thenComposeAsync(
+            theirs ->
+                catchUp(theirs, true, true)
+                    .thenComposeAsync(_ -> adopt(theirs, false), replica.loop()),
+            replica.loop());
   }
 
   private CompletableFuture<Zone> copy() {
@@ -218,18 +288,45 @@ final class Check {
   }
 
   private CompletableFuture<Zone> copyOf(Source zone) {
-    return transfer(zone, client.newQuery(zone.apex(), Type.AXFR), OptionalInt.empty())
+    Message query = client.newQuery(zone.apex(), Type.AXFR);
+    return soas.failover
+        .ask(zone.primary(), address -> read(address, query, reader(zone, OptionalInt.empty())))
         .thenApply(result -> ((Whole) result).zone());
   }
 
-  private CompletableFuture<Result> transfer(Source zone, Message query, OptionalInt from) {
-    return soas.failover.ask(
-        zone.primary(),
-        address -> {
-          heap.release();
-          TransferReader reader = new TransferReader(zone.apex(), from, heap, replica.background());
-          return client.stream(address, query, reader::read).thenApply(_ -> reader.result());
-        });
+  /** Asks for an IXFR. It fails as {@link Stuck} if deltas began, and broke off or did not fit. */
+  private CompletableFuture<Result> changesAfter(Rr held, @Nullable Goal goal) {
+    Message query = SoaQueries.ixfr(client, held);
+    AtomicReference<@Nullable Stuck> stuck = new AtomicReference<>();
+    return soas.failover
+        .ask(
+            source.primary(),
+            address -> {
+              var reader = reader(source, OptionalInt.of(Serials.of(held))).towards(goal);
+              return read(address, query, reader)
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null && reader.isIncremental() && !isUnsound(failure)) {
+                          stuck.set(new Stuck(failure));
+                        }
+                      });
+            })
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(requireNonNullElse(stuck.get(), failure)));
+  }
+
+  private static boolean isUnsound(Throwable failure) {
+    return Failures.cause(failure) instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.INVALID;
+  }
+
+  private TransferReader reader(Source zone, OptionalInt from) {
+    heap.release();
+    return new TransferReader(zone.apex(), from, heap, replica.background());
+  }
+
+  private CompletableFuture<Result> read(Server address, Message query, TransferReader reader) {
+    return client.stream(address, query, reader::read).thenApply(_ -> reader.result());
   }
 
   /**
@@ -248,10 +345,7 @@ final class Check {
     }
     boolean afresh =
         ours == null
-            || (upstream.zones.isRewound(apex)
-                && !Serials.isNewer(
-                    Serials.of(requireNonNull(theirs.soa())),
-                    Serials.of(requireNonNull(ours.soa()))));
+            || (upstream.zones.isRewound(apex) && !Serials.isNewer(serial(theirs), serial(ours)));
     if (afresh) {
       return inBackground(() -> CopyCodec.encodeQuickly(theirs))
           .thenComposeAsync(this::install, replica.loop());
@@ -280,7 +374,7 @@ final class Check {
 
   private List<UpstreamCommand> replace(Zone ours, Zone theirs, boolean audit) {
     Rr soa = requireNonNull(ours.soa());
-    boolean same = isSame(Serials.of(requireNonNull(theirs.soa())), Serials.of(soa));
+    boolean same = isSame(serial(theirs), Serials.of(soa));
     heap.release();
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, heap);
     if (same && !doubted) {
@@ -290,9 +384,9 @@ final class Check {
       throw new Behind(RefreshFailure.DIFFERENT);
     }
     if (delta.isPresent()) {
-      return commands(Serials.of(soa), List.of(delta.get()), ours);
+      return advances.commands(Serials.of(soa), List.of(delta.get()), true, ours);
     }
-    return audit ? List.of() : List.of(advance(Serials.of(soa), List.of(), true));
+    return audit ? List.of() : List.of(advances.advance(Serials.of(soa), List.of(), true));
   }
 
   /** Whether only TTLs and the case of names differ, which a sound IXFR may leave out. */
@@ -305,64 +399,15 @@ final class Check {
     return records.stream().map(Rr::essence).collect(Collectors.toSet());
   }
 
-  private CompletableFuture<Boolean> advance(int from, List<Delta> deltas) {
+  private CompletableFuture<Boolean> advance(int from, List<Delta> deltas, boolean current) {
     Zone ours = upstream.zones.get(apex);
-    return inBackground(() -> commands(from, new IxfrAdmission(apex, ours).admit(deltas), ours))
-        .thenCompose(this::proposeInTurn);
-  }
-
-  /**
-   * Puts a few deltas, or a part of one, in each command, so that other commands pass between them.
-   */
-  private List<UpstreamCommand> commands(int from, List<Delta> deltas, @Nullable Zone ours) {
-    List<UpstreamCommand> commands = new ArrayList<>();
-    Weigher weigher = new Weigher();
-    long[] weights = deltas.stream().mapToLong(delta -> weigh(delta, weigher, ours)).toArray();
-    for (int first = 0, next = 0; first < deltas.size(); first = next) {
-      int serial = first == 0 ? from : deltas.get(first - 1).serial();
-      if (weights[first] > Pieces.BYTES) {
-        commands.addAll(parts(serial, deltas.get(next++), next == deltas.size(), ours));
-        continue;
-      }
-      long weight = 0;
-      for (int edits = 0;
-          edits < EDITS_A_COMMAND && next < deltas.size() && weight + weights[next] <= Pieces.BYTES;
-          next++) {
-        edits += 1 + deltas.get(next).deletes().size() + deltas.get(next).adds().size();
-        weight += weights[next];
-      }
-      commands.add(advance(serial, deltas.subList(first, next), next == deltas.size()));
-    }
-    return commands;
-  }
-
-  private static long weigh(Delta delta, Weigher weigher, @Nullable Zone ours) {
-    long bytes = Pieces.bytes(delta.deletes(), delta.adds());
-    return bytes > Pieces.BYTES ? bytes : weigher.weigh(ours, delta.deletes(), delta.adds());
-  }
-
-  private List<UpstreamCommand> parts(
-      int serial, Delta delta, boolean current, @Nullable Zone ours) {
-    boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
-    List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
-    List<UpstreamCommand> commands = new ArrayList<>();
-    for (Pieces.Part part : parts) {
-      boolean last = commands.size() == parts.size() - 1;
-      ByteWriter encoded = new ByteWriter();
-      delta.soa().write(encoded);
-      PackedPart.write(encoded, part, follows ? ours : null);
-      var advance =
-          new UpstreamCommand.Advance(
-              source, serial, encoded.finish(), last && current ? beganAt : 0);
-      commands.add(new UpstreamCommand.Part(advance, beganAt, commands.size(), last));
-    }
-    return commands;
-  }
-
-  private UpstreamCommand.Advance advance(int serial, List<Delta> deltas, boolean current) {
-    ByteWriter encoded = new ByteWriter();
-    deltas.forEach(delta -> delta.write(encoded));
-    return new UpstreamCommand.Advance(source, serial, encoded.toBytes(), current ? beganAt : 0);
+    Rr reached = deltas.getLast().soa();
+    return inBackground(
+            () ->
+                advances.commands(from, new IxfrAdmission(apex, ours).admit(deltas), current, ours))
+        .thenCompose(this::proposeInTurn)
+        .thenComposeAsync(
+            _ -> current ? completedFuture(false) : takeSteps(reached), replica.loop());
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {

@@ -277,7 +277,11 @@ final class FollowedZones {
     if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       setInfo(advance.source(), advance.confirmedAt(), false);
     }
-    settle(apex);
+    if (advance.confirmedAt() == 0) {
+      dropUnfinished(apex);
+    } else {
+      settle(apex);
+    }
     return Serials.of(draft.soa());
   }
 
@@ -334,6 +338,10 @@ final class FollowedZones {
     unchecked.put(apex, null);
     rewound.put(apex, null);
     restored.put(apex, null);
+    dropUnfinished(apex);
+  }
+
+  private void dropUnfinished(Name apex) {
     if (copies.stored(apex) != null) {
       copies.drop(apex);
     }

@@ -21,7 +21,7 @@ import org.xbill.DNS.Type;
 
 /**
  * Judges the new records of one IXFR, a delta at a time. If in doubt it refuses, and the whole zone
- * is judged instead, which merges the serials.
+ * is judged instead.
  */
 final class IxfrAdmission {
   private final Name apex;

@@ -83,7 +83,7 @@ public final class Refresher implements Notifications {
 
   private long suffixesSeen;
 
-  private final HeapShare heap = new HeapShare();
+  private final HeapShare heap;
   private final CatalogRounds rounds;
   private final LeaderTask reporting;
   private @Nullable Name lastIgnored;
@@ -96,6 +96,11 @@ public final class Refresher implements Notifications {
   private boolean passing;
 
   public Refresher(StateContext replica, Upstream upstream) {
+    this(replica, upstream, new HeapShare());
+  }
+
+  Refresher(StateContext replica, Upstream upstream, HeapShare heap) {
+    this.heap = heap;
     this.replica = replica;
     this.upstream = upstream;
     rounds = new CatalogRounds(upstream::makeDue);
@@ -290,6 +295,7 @@ public final class Refresher implements Notifications {
         switch (cause) {
           case IOException _ -> RefreshFailure.Kind.UNREACHABLE;
           case Check.Behind _ -> RefreshFailure.Kind.BEHIND;
+          case Check.Stuck _ -> RefreshFailure.Kind.STUCK;
           default -> RefreshFailure.Kind.FAILED;
         };
     RefreshFailure trouble = new RefreshFailure(kind, DnsClient.explain(cause));

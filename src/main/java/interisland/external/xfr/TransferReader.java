@@ -33,7 +33,7 @@ import org.xbill.DNS.Type;
 final class TransferReader {
   static final long MAX_WHOLE_BYTES = 4L << 30;
 
-  /** Deltas wait on the heap. Past this, the whole zone is taken instead. */
+  /** Deltas wait on the heap. Those past this, but for the first, are left for the next IXFR. */
   static final long MAX_DELTA_BYTES = 256L << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(TransferReader.class);
@@ -50,6 +50,9 @@ final class TransferReader {
   /** Deltas that lead on, without a hole, from the serial that was asked from. */
   record Deltas(List<Delta> deltas) implements Result {}
 
+  /** Those of them that fit the heap, up to any goal. There are none if they miss that goal. */
+  record FirstDeltas(List<Delta> deltas) implements Result {}
+
   private final Name apex;
   private final OptionalInt from;
   private final HeapShare.Lease heap;
@@ -59,8 +62,19 @@ final class TransferReader {
   private @Nullable Rr opening;
   private @Nullable IncomingZone builder;
 
-  /** Non-null while a delta's deletions are read. */
-  private @Nullable List<Rr> deletes;
+  /** Where the next record of a delta goes. Null until the first delta begins. */
+  private @Nullable List<Rr> edits;
+
+  /** The delta whose additions are being read. Null while deletions are. */
+  private @Nullable Delta adding;
+
+  /** Whether deltas are still kept. The rest are read only to see that the transfer is sound. */
+  private boolean keeping = true;
+
+  private long keptBytes;
+  private @Nullable Goal goal;
+  private long gained;
+  private boolean goalMet;
 
   private @Nullable Result result;
   private long bytes;
@@ -71,6 +85,17 @@ final class TransferReader {
     this.heap = heap;
     this.apex = apex;
     this.from = from;
+  }
+
+  /** Keeps only the deltas up to a goal, if there is one. Call it before reading. */
+  TransferReader towards(@Nullable Goal end) {
+    goal = end;
+    return this;
+  }
+
+  /** Whether the primary has begun to send deltas. */
+  boolean isIncremental() {
+    return edits != null;
   }
 
   /** Returns whether the transfer is complete. */
@@ -114,14 +139,12 @@ final class TransferReader {
       throw unsound("records follow the closing SOA");
     } else if (opening == null) {
       open(record, isSoa);
-    } else if (builder != null
-        || (deletes == null && deltas.isEmpty() && !(isSoa && from.isPresent()))) {
+    } else if (builder != null || (!isIncremental() && !(isSoa && from.isPresent()))) {
       readWhole(opening, record, isSoa);
     } else if (isSoa) {
       turn(opening, record);
     } else {
-      hold(record);
-      (deletes != null ? deletes : deltas.getLast().adds()).add(record);
+      readEdit(record);
     }
   }
 
@@ -153,29 +176,76 @@ final class TransferReader {
     }
   }
 
+  private void readEdit(Rr record) {
+    if (goal != null) {
+      gained += adding == null ? -goal.hash(record) : goal.hash(record);
+    }
+    hold(record);
+    if (keeping) {
+      requireNonNull(edits).add(record);
+    }
+  }
+
   /** An SOA ends a delta's deletions, starts the next delta, or closes the transfer. */
   private void turn(Rr newest, Rr soa) {
-    hold(soa);
-    if (deletes != null) {
-      deltas.add(new Delta(soa, deletes, new ArrayList<>()));
-      deletes = null;
+    if (edits != null && adding == null) {
+      adding = new Delta(soa, edits, new ArrayList<>());
+      edits = adding.adds();
+      hold(soa);
       return;
     }
-    int reached = deltas.isEmpty() ? from.orElseThrow() : deltas.getLast().serial();
+    int reached = adding == null ? from.orElseThrow() : end(adding);
     if (Serials.of(soa) != reached) {
       throw unsound(
           "its history has a hole between serials %s and %s"
               .formatted(Integer.toUnsignedString(reached), serial(soa)));
-    } else if (reached == Serials.of(newest)) {
-      result = new Deltas(deltas);
+    } else if (reached != Serials.of(newest)) {
+      adding = null;
+      edits = new ArrayList<>();
+      hold(soa);
+    } else if (goal != null) {
+      result = new FirstDeltas(goalMet ? deltas : List.of());
     } else {
-      deletes = new ArrayList<>();
+      result = keeping ? new Deltas(deltas) : new FirstDeltas(deltas);
     }
   }
 
+  /** Returns the delta's serial. */
+  private int end(Delta delta) {
+    if (keeping) {
+      deltas.add(delta);
+      keptBytes = heap.bytes();
+    }
+    if (goal != null && delta.serial() == Serials.of(goal.soa)) {
+      goalMet = goal.isMet(delta.soa(), gained);
+      keeping = false;
+    }
+    return delta.serial();
+  }
+
   private void hold(Rr record) {
-    heap.hold(record);
-    requireWithin(heap.bytes(), MAX_DELTA_BYTES);
+    if (keeping && !fits(record)) {
+      keeping = false;
+      requireNonNull(edits).clear();
+      if (adding != null) {
+        adding.deletes().clear();
+      }
+      heap.shrinkTo(keptBytes);
+    }
+  }
+
+  /** Refuses if not even the first delta fits. */
+  private boolean fits(Rr record) {
+    try {
+      heap.hold(record);
+      return deltas.isEmpty() || heap.bytes() <= MAX_DELTA_BYTES;
+    } catch (Refusal full) {
+      if (deltas.isEmpty()) {
+        heap.release();
+        throw full;
+      }
+      return false;
+    }
   }
 
   private static void requireWithin(long bytes, long limit) {

@@ -331,7 +331,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!ZonePattern.anyMatches(patterns, apex)) {
         continue;
       }
-      if (isBehind(troubles.of(apex))) {
+      if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
         if (source.catalog()) {
           catalogs.forget(apex);
         } else {

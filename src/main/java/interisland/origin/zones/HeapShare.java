@@ -45,9 +45,14 @@ public final class HeapShare {
       return own.get();
     }
 
+    /** Gives back what it holds beyond so many bytes. */
+    public void shrinkTo(long bytes) {
+      taken.addAndGet(bytes - own.getAndSet(bytes));
+    }
+
     /** Gives back all that it holds. It may be used again. */
     public void release() {
-      taken.addAndGet(-own.getAndSet(0));
+      shrinkTo(0);
     }
   }
 }

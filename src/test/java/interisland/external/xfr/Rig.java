@@ -11,6 +11,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.OwnZones;
 import interisland.zone.Zone;
 import interisland.zone.ZoneTables;
@@ -62,7 +63,7 @@ final class Rig {
               () -> federation("earth."),
               upstream::makeDue,
               upstream::follows));
-  final Refresher refresher = new Refresher(replica.state, upstream);
+  final Refresher refresher;
   final ScriptedDialer dialer = new ScriptedDialer();
 
   /** Each zone at the primary, its SOA first. */
@@ -72,6 +73,11 @@ final class Rig {
   final Map<Integer, List<Rr>> transfers = new HashMap<>();
 
   Rig() {
+    this(new HeapShare());
+  }
+
+  Rig(HeapShare heap) {
+    refresher = new Refresher(replica.state, upstream, heap);
     dialer.script = this::answer;
     refresher.start(new DnsClient(dialer, Clock.systemUTC()));
   }

@@ -1,0 +1,80 @@
+package interisland.external.xfr;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Delta;
+import interisland.dns.Serials;
+import interisland.zone.Zone;
+import interisland.zone.journal.PackedPart;
+import interisland.zone.journal.Pieces;
+import interisland.zone.journal.Weigher;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the commands that apply the deltas of the check that began at this time. Any thread may
+ * call.
+ */
+record Advances(Source source, long beganAt) {
+  /** A command takes deltas up to this many edits. */
+  private static final int EDITS_A_COMMAND = 500;
+
+  /**
+   * Puts a few deltas, or a part of one, in each command, so that other commands pass between them.
+   *
+   * @param current whether the last delta makes the zone equal to the primary's
+   */
+  List<UpstreamCommand> commands(
+      int from, List<Delta> deltas, boolean current, @Nullable Zone ours) {
+    List<UpstreamCommand> commands = new ArrayList<>();
+    Weigher weigher = new Weigher();
+    long[] weights = deltas.stream().mapToLong(delta -> weigh(delta, weigher, ours)).toArray();
+    for (int first = 0, next = 0; first < deltas.size(); first = next) {
+      int serial = first == 0 ? from : deltas.get(first - 1).serial();
+      if (weights[first] > Pieces.BYTES) {
+        commands.addAll(parts(serial, deltas.get(next++), current && next == deltas.size(), ours));
+        continue;
+      }
+      long weight = 0;
+      for (int edits = 0;
+          edits < EDITS_A_COMMAND && next < deltas.size() && weight + weights[next] <= Pieces.BYTES;
+          next++) {
+        edits += 1 + deltas.get(next).deletes().size() + deltas.get(next).adds().size();
+        weight += weights[next];
+      }
+      commands.add(advance(serial, deltas.subList(first, next), current && next == deltas.size()));
+    }
+    return commands;
+  }
+
+  private static long weigh(Delta delta, Weigher weigher, @Nullable Zone ours) {
+    long bytes = Pieces.bytes(delta.deletes(), delta.adds());
+    return bytes > Pieces.BYTES ? bytes : weigher.weigh(ours, delta.deletes(), delta.adds());
+  }
+
+  private List<UpstreamCommand> parts(
+      int serial, Delta delta, boolean current, @Nullable Zone ours) {
+    boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
+    List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
+    List<UpstreamCommand> commands = new ArrayList<>();
+    for (Pieces.Part part : parts) {
+      boolean last = commands.size() == parts.size() - 1;
+      ByteWriter encoded = new ByteWriter();
+      delta.soa().write(encoded);
+      PackedPart.write(encoded, part, follows ? ours : null);
+      var advance =
+          new UpstreamCommand.Advance(
+              source, serial, encoded.finish(), last && current ? beganAt : 0);
+      commands.add(new UpstreamCommand.Part(advance, beganAt, commands.size(), last));
+    }
+    return commands;
+  }
+
+  UpstreamCommand.Advance advance(int serial, List<Delta> deltas, boolean current) {
+    ByteWriter encoded = new ByteWriter();
+    deltas.forEach(delta -> delta.write(encoded));
+    return new UpstreamCommand.Advance(source, serial, encoded.toBytes(), current ? beganAt : 0);
+  }
+}

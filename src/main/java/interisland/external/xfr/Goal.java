@@ -1,0 +1,52 @@
+package interisland.external.xfr;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Sha256;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Zone;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Tells whether an IXFR leads from our zone to the primary's whole copy, without holding its
+ * records. It may not if our serial stands for other records there. Any thread may call.
+ */
+final class Goal {
+  final Rr soa;
+  private final boolean checked;
+
+  /** The sum of the copy's hashes, less the sum of ours. */
+  private final long gain;
+
+  /** Reads both zones if the records are to be checked. Otherwise only the serial counts. */
+  Goal(Zone ours, Zone theirs, boolean checked) {
+    this.checked = checked;
+    soa = requireNonNull(theirs.soa());
+    gain = checked ? sumWhereDifferent(theirs, ours) - sumWhereDifferent(ours, theirs) : 0;
+  }
+
+  long hash(Rr record) {
+    ByteWriter bytes = new ByteWriter();
+    record.write(bytes);
+    return ByteBuffer.wrap(Sha256.of(bytes.toBytes())).getLong();
+  }
+
+  /** Takes the SOA that some deltas end at, and their additions' hashes less their deletions'. */
+  boolean isMet(Rr reached, long gained) {
+    return !checked || (gained == gain && reached.equals(soa));
+  }
+
+  private long sumWhereDifferent(Zone zone, Zone other) {
+    long sum = 0;
+    for (Name name : zone.names()) {
+      List<Rr> records = zone.at(name);
+      if (!records.equals(other.at(name))) {
+        sum += records.stream().mapToLong(this::hash).sum();
+      }
+    }
+    return sum;
+  }
+}

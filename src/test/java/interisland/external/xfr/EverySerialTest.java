@@ -1,0 +1,243 @@
+package interisland.external.xfr;
+
+import static interisland.external.xfr.Rig.EARTH;
+import static interisland.external.xfr.Rig.records;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Delta;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import interisland.origin.zones.HeapShare;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/** A followed zone skips no serial that its primary's journal still has. */
+class EverySerialTest {
+  private static final String OLD = "old.earth. 60 IN TXT renamed";
+  private static final String DNAME = "old.earth. 60 IN DNAME new.earth.";
+  private static final String BELOW = "www.old.earth. 60 IN A 10.0.0.1";
+  private static final int HEAP_BYTES = 100_000;
+
+  private final HeapShare heap = new HeapShare(HEAP_BYTES);
+  private final Rig rig = new Rig(heap);
+  private final List<Delta> journal = new ArrayList<>();
+  private final List<Rr> zone = new ArrayList<>(records(1, "earth. 60 IN NS ns.test.", OLD));
+  private UnaryOperator<List<Rr>> ixfrFault = UnaryOperator.identity();
+
+  @BeforeEach
+  void follow() {
+    rig.zones.put(EARTH, zone);
+    rig.dialer.script = this::answer;
+    rig.follow("earth.", false);
+  }
+
+  @Test
+  void atANewAddress() {
+    addHosts(3, 1);
+    readdress();
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void afterARestoreOrASwitch() {
+    rig.replica.entry(
+        () -> rig.replica.state.zones().setInfo(EARTH, rig.earth().info().withWithheld(true)));
+    rig.replica.entry(rig.upstream::compareWhole);
+    addHosts(3, 1);
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+    assertThat(rig.upstream.zones.awaitsComparison(EARTH)).isFalse();
+  }
+
+  @Test
+  void afterThePrimaryWasBehind() {
+    zone.set(0, Rig.soa(EARTH, 0));
+    rig.notifyOf("earth.");
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    addHosts(3, 1);
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cat.", "other."})
+  void underANewLabelOrInAnotherCatalog(String next) {
+    rig.order(new UpstreamCommand.Unfollow(EARTH, true));
+    rig.serve("b.earth.", 1);
+    list("cat.", 1, "a", "earth.");
+    rig.serve("other.", 1, "version.other. 0 IN TXT 2");
+    rig.follow("cat.", true);
+    rig.follow("other.", true);
+
+    addHosts(3, 1);
+    list("cat.", 2, "b", "b.earth.");
+    list(next, 2, "new", "earth.");
+    rig.notifyOf("cat.");
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void butTheStepsOfAnotherViewAreNotPutOnOurRecords() {
+    zone.removeAll(records(OLD));
+    addHosts(3, 1);
+    readdress();
+    assertThat(serials()).containsExactly(4);
+    assertThat(rig.earth().exists(Name.of("old.earth."))).isFalse();
+  }
+
+  @Test
+  void whenADnameComesToANameAndGivesWayToNamesBelowIt() {
+    addHosts(1, 1);
+    change(records(), records(DNAME));
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+
+    change(records(DNAME), records());
+    change(records(), records(BELOW));
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+
+    change(records(), records(DNAME));
+    change(records(BELOW), records());
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenTheChangesTogetherOutgrowTheHeap(boolean comparedWhole) {
+    addHosts(7, 300);
+    if (comparedWhole) {
+      readdress();
+    }
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+    assertThat(rig.dialer.count(Type.IXFR)).isEqualTo(4);
+  }
+
+  @Test
+  void whenAnotherCheckHoldsTheHeap() {
+    addHosts(1, 300);
+    change(journal.getLast().adds(), records());
+    HeapShare.Lease other = heap.lease();
+    other.hold(new Rr(EARTH, Type.NULL, 0, new byte[HEAP_BYTES - 10_000]));
+    rig.notifyOf("earth.");
+    assertThat(rig.serial()).isOne();
+
+    other.release();
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void whenIxfrsBreakOffForAWhile() {
+    addHosts(3, 1);
+    ixfrFault = sound -> sound.subList(0, 5);
+    rig.notifyOf("earth.");
+    assertThat(rig.serial()).isOne();
+    assertThat(rig.alarms()).containsExactly("transfer-failed");
+
+    ixfrFault = UnaryOperator.identity();
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void whenTwoIxfrsAreRefused() {
+    addHosts(3, 1);
+    AtomicInteger tries = new AtomicInteger();
+    ixfrFault = sound -> tries.incrementAndGet() > 2 ? sound : List.of();
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void aPrimaryThatGivesNoIxfrIsFollowedByItsCopy() {
+    addHosts(3, 1);
+    ixfrFault = _ -> List.of();
+    rig.notifyOf("earth.");
+    assertThat(serials()).containsExactly(4);
+  }
+
+  @Test
+  void aChangeThatNeverFitsIsSkippedOnlyOnAnOrder() {
+    addHosts(1, 1000);
+    change(journal.getLast().adds(), records());
+    rig.notifyOf("earth.");
+    assertThat(rig.serial()).isOne();
+    assertThat(rig.replica.state.alarms().active().getFirst().cause()).contains("-Xmx", "rewind");
+
+    rig.rewind("earth.");
+    assertThat(serials()).containsExactly(3);
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  private void assertEverySerialTaken() {
+    assertThat(serials()).isEqualTo(journal.stream().map(Delta::serial).toList());
+    List<Rr> held = new ArrayList<>();
+    rig.earth().names().forEach(name -> held.addAll(rig.earth().at(name)));
+    assertThat(held).hasSameElementsAs(zone.subList(1, zone.size()));
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  private List<Integer> serials() {
+    return rig.ledger.history(EARTH, rig.ledger.oldestSequence(EARTH), 1 << 20).stream()
+        .map(step -> Serials.of(step.soa()))
+        .toList();
+  }
+
+  private void readdress() {
+    Server moved = new Server("192.0.2.2", 53, null, Rig.PRIMARY);
+    rig.order(new UpstreamCommand.Follow(new Source(EARTH, moved, Rig.BOUND_MS, false, null)));
+  }
+
+  private void list(String catalog, int serial, String label, String member) {
+    rig.serve(
+        catalog,
+        serial,
+        "version." + catalog + " 0 IN TXT 2",
+        "%s.zones.%s 0 IN PTR %s".formatted(label, catalog, member));
+  }
+
+  private void addHosts(int changes, int hostsEach) {
+    for (int i = 0; i < changes; i++) {
+      String host = "h%d-" + journal.size() + ".earth. 60 IN A 10.0.0.2";
+      change(records(), records(IntStream.range(0, hostsEach).mapToObj(host::formatted).toArray()));
+    }
+  }
+
+  private void change(List<Rr> deletes, List<Rr> adds) {
+    journal.add(new Delta(Rig.soa(EARTH, journal.size() + 2), deletes, adds));
+    zone.set(0, journal.getLast().soa());
+    zone.removeAll(deletes);
+    zone.addAll(adds);
+  }
+
+  private List<Message> answer(Message request) {
+    if (request.getQuestion().getType() != Type.IXFR) {
+      return rig.answer(request);
+    }
+    int from = Serials.of(Rr.of(request.getSection(Section.AUTHORITY).getFirst()));
+    List<Rr> stream = new ArrayList<>(List.of(zone.getFirst()));
+    for (Delta delta : journal.subList(from - 1, journal.size())) {
+      stream.add(Rig.soa(EARTH, delta.serial() - 1));
+      stream.addAll(delta.deletes());
+      stream.add(delta.soa());
+      stream.addAll(delta.adds());
+    }
+    stream.add(zone.getFirst());
+    return List.of(ScriptedDialer.reply(request, Rcode.NOERROR, ixfrFault.apply(stream)));
+  }
+}
