@@ -227,11 +227,12 @@ final class FollowedZones {
       throw overtaken();
     }
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
-    if (old != null) {
-      serials.end(old);
-    }
-    serials.beginFollowing(copy, info);
     settle(apex);
+    if (old == null) {
+      serials.beginFollowing(copy, info);
+    } else {
+      serials.replaceFollowed(old, copy, info);
+    }
   }
 
   /** Returns the serial that the zone has reached. */

@@ -285,6 +285,20 @@ public final class OwnSerials {
 
   /** Removes an own zone. Its ceiling stays. */
   public void end(Zone zone) {
+    noteEnd(zone);
+    ledger.remove(zone.apex());
+  }
+
+  /**
+   * Puts a primary's copy in a followed zone's place, with a new history. The apex is never empty,
+   * so it keeps whatever a removal would end, such as being local.
+   */
+  public void replaceFollowed(Zone old, Ledger.Copy copy, ZoneInfo info) {
+    noteEnd(old);
+    beginFollowing(copy, info);
+  }
+
+  private void noteEnd(Zone zone) {
     change(
         zone.apex(),
         record -> {
@@ -294,7 +308,6 @@ public final class OwnSerials {
           Head head = zone.head();
           record.ending = new Ending(serialOf(zone), head.sequence(), head.digest(), head.epoch());
         });
-    ledger.remove(zone.apex());
   }
 
   /** The apexes of the zones that this island once had. */

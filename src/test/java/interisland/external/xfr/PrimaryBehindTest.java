@@ -48,6 +48,15 @@ class PrimaryBehindTest {
   }
 
   @Test
+  void aLocalZoneStaysLocalWhenItIsRewound() {
+    rig.replica.entry(() -> rig.suffixes.local().add(EARTH));
+    publish(5);
+    rig.rewind("earth.");
+    assertThat(rig.serial()).isEqualTo(5);
+    assertThat(rig.suffixes.local().has(EARTH)).isTrue();
+  }
+
+  @Test
   void noPrimaryIsAskedUntilResume() {
     rig.replica.entry(rig.suffixes::pause);
     rig.dialer.requests.clear();
