@@ -50,8 +50,12 @@ public final class ReturnAddress {
             ? Arrays.copyOfRange(bytes, IPV4, IPV6)
             : Arrays.copyOfRange(bytes, IPV6, SCOPE);
     try {
-      return new InetSocketAddress(
-          InetAddress.getByAddress(address), ByteBuffer.wrap(bytes).getChar(PORT));
+      InetAddress host = InetAddress.getByAddress(address);
+      if (host instanceof Inet6Address && host.isLinkLocalAddress()) {
+        int scope = ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).getInt(SCOPE);
+        host = Inet6Address.getByAddress(null, address, scope);
+      }
+      return new InetSocketAddress(host, ByteBuffer.wrap(bytes).getChar(PORT));
     } catch (UnknownHostException e) {
       throw new IllegalStateException(e);
     }

@@ -27,6 +27,12 @@ final class Secondaries {
 
   void add(Secondary secondary) {
     String address = secondary.server().toString();
+    if (secondary.noKey() && secondary.server().lacksLink()) {
+      throw Refusal.invalid(
+          "any link may have a machine at "
+              + address
+              + "; name the interface, as in [fe80::53%eth0]:53");
+    }
     if (byAddress.get(address) == null && byAddress.all().size() >= MAX_SECONDARIES) {
       throw new Refusal(
           Refusal.Reason.TOO_MANY,

@@ -3,6 +3,7 @@ package interisland.external.xfr;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.health.Refusal;
 import interisland.dns.access.TsigKey;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Base64;
@@ -30,7 +31,8 @@ public record Server(
 
   /** A server with one address or two. */
   public static Server of(List<InetSocketAddress> addresses, @Nullable TsigKey key) {
-    if (addresses.size() > 2 || Set.copyOf(addresses).size() < addresses.size()) {
+    if (addresses.size() > 2
+        || addresses.stream().map(each -> of(each, key)).distinct().count() < addresses.size()) {
       throw Refusal.invalid("give one address, or two different ones with a comma between them");
     }
     Server first = of(addresses.getFirst(), key);
@@ -55,10 +57,23 @@ public record Server(
     return toString().equals(other.toString());
   }
 
-  /** Whether a packet's source is this server's host, on whichever interface it came. */
+  /**
+   * Whether a packet's source is this server's host. A link-local source has the scope of the link
+   * that it came by, and on another link the same address is another machine's.
+   */
   boolean isAt(InetAddress source) {
-    return withoutScope(host).equals(withoutScope(source.getHostAddress()))
-        || (second != null && second.isAt(source));
+    String from = source.getHostAddress();
+    int scope = source instanceof Inet6Address ipv6 ? ipv6.getScopeId() : 0;
+    boolean here =
+        scope == 0
+            ? withoutScope(host).equals(withoutScope(from))
+            : host.equals(from) || host.equals(withoutScope(from) + "%" + scope);
+    return here || (second != null && second.isAt(source));
+  }
+
+  /** Whether the address is link-local, and does not say on which link. */
+  boolean lacksLink() {
+    return host.matches("fe[89ab].:[^%]*");
   }
 
   private static String withoutScope(String address) {

@@ -2,7 +2,6 @@ package interisland.origin.transfer;
 
 import interisland.dns.Name;
 import interisland.dns.access.Grant;
-import java.net.InetAddress;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -14,7 +13,7 @@ final class ServedClients {
   private static final int MOST = 100_000;
   private static final int TRIES_ACROSS_THE_WRAP = 2;
 
-  private record Client(Name apex, InetAddress address, Optional<String> key) {}
+  private record Client(Name apex, String address, Optional<String> key) {}
 
   private record Start(Client client, int serial) {}
 
@@ -44,7 +43,7 @@ final class ServedClients {
   private static Client client(KeyedRequest request) {
     return new Client(
         request.apex(),
-        request.replies().client(),
+        request.replies().client().getHostAddress(),
         Optional.ofNullable(request.signer()).flatMap(Signer::grant).map(Grant::holder));
   }
 }

@@ -1,6 +1,7 @@
 package interisland.serve.dns;
 
 import interisland.base.health.Refusal;
+import interisland.base.udp.Scopes;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
 import interisland.serve.ConnectionBudget;
@@ -76,7 +77,7 @@ final class TcpConnection implements SignedRequests.Replies {
   TcpConnection(TcpStream stream, TcpWorker worker, TcpListener listener, Access access) {
     this.stream = stream;
     this.channel = stream.channel;
-    this.client = channel.socket().getInetAddress();
+    this.client = Scopes.named(channel.socket().getInetAddress());
     this.worker = worker;
     this.listener = listener;
     this.account = listener.budget.open(client, Standing.of(client, access), this::drop);

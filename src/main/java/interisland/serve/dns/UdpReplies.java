@@ -1,6 +1,7 @@
 package interisland.serve.dns;
 
 import interisland.base.udp.ReturnAddress;
+import interisland.base.udp.Scopes;
 import interisland.base.udp.UdpSocket;
 import interisland.dns.access.SignedRequests;
 import java.net.InetAddress;
@@ -22,7 +23,7 @@ record UdpReplies(UdpSocket socket, ReturnAddress envelope, @Nullable Executor f
 
   @Override
   public InetAddress client() {
-    return envelope.remote().getAddress();
+    return Scopes.named(envelope.remote().getAddress());
   }
 
   @Override

@@ -46,4 +46,10 @@ class UdpSocketTest {
       sender.closeAfter(List.of());
     }
   }
+
+  @Test
+  void aLinkLocalSenderKeepsItsLink() {
+    var sender = new InetSocketAddress(InetAddress.ofLiteral("fe80::53%7"), 53);
+    assertThat(ReturnAddress.to(sender).remote().getAddress().getHostAddress()).endsWith(":53%7");
+  }
 }
