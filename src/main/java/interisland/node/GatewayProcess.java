@@ -1,5 +1,7 @@
 package interisland.node;
 
+import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
+
 import interisland.base.health.Alarms;
 import interisland.base.store.RocksDisk;
 import interisland.base.time.Loop;
@@ -10,6 +12,7 @@ import interisland.cluster.fence.FencePort;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
+import interisland.cluster.log.Programs;
 import interisland.cluster.peer.Lanes;
 import interisland.cluster.peer.TlsNetwork;
 import interisland.cluster.state.StateContext;
@@ -22,19 +25,21 @@ import interisland.node.config.Addresses;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
-import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import interisland.node.convert.ProgramQuestion;
 import interisland.node.convert.ProgramQuestion.Program;
 import interisland.node.gateway.Gateway;
 import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
 import interisland.serve.http.ApiServer;
+import interisland.serve.http.StatusRoutes;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
 import java.security.Security;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -115,8 +120,16 @@ public final class GatewayProcess {
         new NeighbourAddresses(
             gateway.island().directory().addresses(), config.neighbours(), wire::use);
     wire.refreshAddressesWith(neighbours::poll);
+    CompletableFuture<Integer> nextFormat = new CompletableFuture<>();
+    gateway
+        .cluster()
+        .comeWith(new Programs(NEWEST_FORMAT, StatusRoutes.PACKAGE_FORMAT, nextFormat::complete));
     gateway.start();
-    Thread.ofPlatform().name("question").daemon().start(() -> settle(question, config));
+    // A program inherits the priority of the thread that runs it, so this one is no loop's.
+    Thread.ofPlatform()
+        .name("programs")
+        .daemon()
+        .start(() -> handOver(question, nextFormat, config));
     var _ =
         gateway
             .cluster()
@@ -178,8 +191,9 @@ public final class GatewayProcess {
     }
   }
 
-  /** An empty gateway runs the program that its peers run. */
-  private static void settle(ProgramQuestion question, NodeConfig config) {
+  /** An empty gateway runs the program that its peers run, and any other its checkpoint's. */
+  private static void handOver(
+      ProgramQuestion question, CompletableFuture<Integer> nextFormat, NodeConfig config) {
     try {
       Program program;
       while ((program = question.settle()) == Program.UNKNOWN) {
@@ -187,8 +201,9 @@ public final class GatewayProcess {
       }
       if (program == Program.LAST_RELEASE) {
         LOG.info("the island has not been switched, so the last 0.4 takes over");
-        LastRelease.handOver("node", config.file().toString());
+        Launcher.LAST_0_4.handOver("node", config.file().toString());
       }
+      Launcher.ofFormat(nextFormat.join()).handOver("node", config.file().toString());
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }

@@ -216,6 +216,10 @@ public enum AlarmKind {
       "A gateway's folder is empty, damaged or old",
       "It mends itself if a majority is running. Otherwise `vouch` for a folder that was"
           + " only moved, `salvage` a damaged one, or `restore` a backup"),
+  UPGRADE_HELD(
+      "A gateway has had a new package for ten minutes, and still runs the earlier version",
+      "[Install the package](../guide/deployment.md#upgrading) on the members that it names,"
+          + " or mend or remove them"),
   WITHHELD(
       "This island was restored, and some of an origin's zones have not been confirmed" + " since",
       "Wait, or order `serve-stale`"),

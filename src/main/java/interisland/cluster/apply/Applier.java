@@ -110,6 +110,11 @@ public final class Applier {
     return Math.max(drafted, applied);
   }
 
+  /** See {@link ReplicatedState#hasSwitched}. */
+  public boolean hasSwitched() {
+    return state.hasSwitched();
+  }
+
   public long committed() {
     return committed;
   }
@@ -191,7 +196,11 @@ public final class Applier {
             () -> {
               try (pin) {
                 LogStore source = log;
-                if (source != null && sound && returned && source.equals(newestLog)) {
+                if (source != null
+                    && sound
+                    && returned
+                    && !hasSwitched()
+                    && source.equals(newestLog)) {
                   // A start must not redo the effects of the first time.
                   schedule.want(applied);
                   guarded(
@@ -374,6 +383,13 @@ public final class Applier {
     if (source == null || !sound || awaitingRuling || !source.equals(newestLog)) {
       return;
     }
+    if (state.hasSwitched()) {
+      // The next program starts from this checkpoint.
+      if (schedule.isDue(applied, true, true)) {
+        guarded(source, this::checkpoint);
+      }
+      return;
+    }
     Return way = returning;
     if (way != null && !isEntryDue(source, way, limit)) {
       return;
@@ -452,6 +468,9 @@ public final class Applier {
     if (outcome instanceof ReplicatedState.Opened) {
       // A node that returns is about to ask for these effects.
       stretches.end();
+    }
+    if (state.hasSwitched()) {
+      schedule.want(applied);
     }
     schedule.applied(entry.operation().length);
     failures.applied(applied, outcome);

@@ -79,6 +79,8 @@ public final class ReplicatedState {
   private @Nullable Draft draft;
   private long cluster;
   private long lastSkipped;
+  private int format;
+  private volatile boolean switched;
 
   /** Where the stretch of entries began whose effects are being noted. */
   private long stretchFrom;
@@ -156,6 +158,8 @@ public final class ReplicatedState {
   private void readMark(Checkpoint checkpoint, Store rows) {
     cluster = checkpoint.manifest().cluster();
     mark = checkpoint.manifest().mark();
+    format = checkpoint.format();
+    switched = false;
     lastSkipped = 0;
     Page.walk(
         rows,
@@ -165,6 +169,11 @@ public final class ReplicatedState {
             lastSkipped = ByteBuffer.wrap(row.key()).getLong(Keyspace.TABLE_BYTES);
           }
         });
+  }
+
+  /** Whether the entries that follow are a later program's to apply. Any thread may call. */
+  public boolean hasSwitched() {
+    return switched;
   }
 
   long cluster() {
@@ -250,6 +259,7 @@ public final class ReplicatedState {
         ReplaceNotes.follow(store, change);
       }
       case Operation.Replacing order -> ReplaceNotes.put(store, order);
+      case Operation.Switch(int later) -> switchTo(later);
       case Open open -> outcome = open(open, entry.position());
       case Batch batch -> outcome = run(batch, entry.position());
       case Operation.Verdict verdict -> outcome = count(verdict, entry.position());
@@ -280,6 +290,17 @@ public final class ReplicatedState {
     store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
     pass(entry, mark.voters());
     return new Nothing();
+  }
+
+  /** All sessions end, so that no command of this program is applied by the next. */
+  private void switchTo(int later) {
+    if (later > format) {
+      format = later;
+      switched = true;
+      stretchDisputed = true;
+      mark.voters().forEach(this::endSession);
+      machine.switchTo(later);
+    }
   }
 
   private void pass(LogRecord entry, List<Member> voters) {
@@ -332,12 +353,14 @@ public final class ReplicatedState {
     Store.Save storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
     Mark at = mark;
     long of = cluster;
+    int named = format;
     return () -> {
       try {
         storeFiles.write();
       } finally {
         machineFiles.run();
       }
+      Checkpoint.nameFormat(folder, named);
       Checkpoint sealed =
           Checkpoint.seal(
               data.disk(), folder, of, at, previous, (file, bytes) -> check(folder, file, bytes));

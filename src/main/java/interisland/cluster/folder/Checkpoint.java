@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public record Checkpoint(Path folder, Manifest manifest) {
   public static final String STORE = "store";
   private static final String MANIFEST = "manifest";
+  private static final String FORMAT_PREFIX = "format-";
+
+  /** The format of a checkpoint that names none. */
+  private static final int UNNAMED_FORMAT = 5;
+
   private static final long LARGE_BYTES = 1 << 20;
 
   /** Throws if a file fails the checksums that it holds itself. */
@@ -59,7 +64,10 @@ public record Checkpoint(Path folder, Manifest manifest) {
           files.add(old);
         } else if (!path.equals(MANIFEST)) {
           disk.sync(file);
-          files.add(Manifest.File.of(path, file, check));
+          files.add(
+              path.startsWith(FORMAT_PREFIX)
+                  ? describe(folder, path)
+                  : Manifest.File.of(path, file, check));
         }
       }
     } catch (IOException e) {
@@ -76,6 +84,27 @@ public record Checkpoint(Path folder, Manifest manifest) {
     } catch (MalformedException | UncheckedIOException _) {
       return false;
     }
+  }
+
+  /** Says, in a folder that is about to be sealed, whose rules apply to the entries after it. */
+  public static void nameFormat(Path folder, int format) {
+    try {
+      if (format != UNNAMED_FORMAT) {
+        Files.writeString(folder.resolve(FORMAT_PREFIX + format), "\n");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Only the program of this format may apply the entries that follow. */
+  public int format() {
+    return manifest.files().stream()
+        .map(Manifest.File::path)
+        .filter(path -> path.startsWith(FORMAT_PREFIX))
+        .mapToInt(path -> Integer.parseInt(path.substring(FORMAT_PREFIX.length())))
+        .max()
+        .orElse(UNNAMED_FORMAT);
   }
 
   public long position() {

@@ -1,5 +1,7 @@
 package interisland.cluster.folder;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.cluster.log.Environment;
@@ -47,6 +49,11 @@ public final class CheckpointStore {
 
   public long position() {
     return newest == null ? 0 : newest.position();
+  }
+
+  /** The newest checkpoint's format. There must be one. */
+  public int format() {
+    return requireNonNull(newest).format();
   }
 
   public long bytesToWrite() {

@@ -15,6 +15,7 @@ public sealed interface Operation {
   int VERDICT = 4;
   int COMPARE = 5;
   int REPLACING = 6;
+  int SWITCH = 7;
 
   byte[] encode();
 
@@ -126,6 +127,14 @@ public sealed interface Operation {
     }
   }
 
+  /** Ends the work of the present format's program. A later format's applies what follows. */
+  record Switch(int format) implements Operation {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(SWITCH).u8(format).toBytes();
+    }
+  }
+
   /** One piece of a batch. */
   record Item(Kind kind, byte[] bytes) {
     /** The kinds, by their codes in the log. */
@@ -149,6 +158,7 @@ public sealed interface Operation {
       case VERDICT -> new Verdict(Members.read(in), in.varint(), in.u8());
       case COMPARE -> Compare.read(in);
       case REPLACING -> Replacing.read(in);
+      case SWITCH -> new Switch(in.u8());
       default -> throw new MalformedException("an unknown kind of log entry");
     };
   }

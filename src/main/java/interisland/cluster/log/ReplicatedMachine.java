@@ -33,6 +33,9 @@ public interface ReplicatedMachine {
   /** Applies a new leader's first entry. */
   default void interrupted() {}
 
+  /** The state now belongs to a later format, which the checkpoint that follows must say. */
+  default void switchTo(int format) {}
+
   /** Follows the commands of each log entry, and is called for entries that have none. */
   void applied(long position, List<Member> voters);
 

@@ -21,6 +21,7 @@ import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation.Item;
+import interisland.cluster.log.Programs;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.SideJournal;
@@ -47,6 +48,7 @@ public final class ClusterNode implements ReplicatedLog {
   private volatile @Nullable Participant participant;
   private SideJournal sideJournal = SideJournal.NONE;
   private Readers readers = Readers.NONE;
+  private Programs programs = Programs.NO_OTHERS;
 
   /**
    * Builds a node that is not yet started.
@@ -148,6 +150,7 @@ public final class ClusterNode implements ReplicatedLog {
             sideJournal,
             readers,
             votes,
+            programs,
             seed);
     participant = created;
     environment.raft().execute(created::start);
@@ -164,6 +167,11 @@ public final class ClusterNode implements ReplicatedLog {
   /** Sets the journal that is kept beside the log. Call it before the start. */
   public void countOn(SideJournal journal) {
     sideJournal = journal;
+  }
+
+  /** Sets the programs to which the node may hand over. Call it before the start. */
+  public void comeWith(Programs packaged) {
+    programs = packaged;
   }
 
   /** Sets the fence through which lookups read the state. Call it before the start. */

@@ -17,6 +17,7 @@ import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Members;
 import interisland.cluster.log.Operation;
+import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.SideJournal;
 import interisland.cluster.log.Stamp;
 import java.io.UncheckedIOException;
@@ -193,6 +194,7 @@ public final class Founding {
       store.saveTo(folder.resolve(Checkpoint.STORE));
     }
     Folders.delete(working);
+    Checkpoint.nameFormat(folder, ReplicatedMachine.NEWEST_FORMAT);
     Mark mark =
         new Mark(
             from == null ? FIRST_POSITION : from.position(),

@@ -24,7 +24,8 @@ record MessageRouter(
     CheckpointSender sender,
     MemberChanges changes,
     FloorExchange floors,
-    EffectExchange effects) {
+    EffectExchange effects,
+    FormatSwitch formats) {
   /** What messages read and change of the node as a whole. */
   interface Node {
     /** Null while the node is out of the log. */
@@ -70,6 +71,7 @@ record MessageRouter(
         peers.consented(from);
         node.recover();
       }
+      case PeerMessage.Formats theirs -> formats.heard(from, theirs);
       case PeerMessage.Offer offer -> catchUp.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);

@@ -25,6 +25,7 @@ import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
 import interisland.cluster.log.Operation;
+import interisland.cluster.log.Programs;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.Showable;
 import interisland.cluster.log.SideJournal;
@@ -95,6 +96,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private final FolderOpener opener;
   private final DiskSpace space;
   private final EffectExchange effects;
+  private final Programs programs;
+  private final FormatSwitch formats;
   private final MessageRouter router;
   private final RandomGenerator random;
   private final RaftClock clock;
@@ -146,6 +149,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       SideJournal sideJournal,
       Readers readers,
       SkipVotes votes,
+      Programs programs,
       long seed) {
     this.self = self;
     this.environment = environment;
@@ -177,6 +181,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         new DiskSpace(
             environment, policy, peers, standing, checkpoints, this.applier.effects(), reclaimer);
     effects = new EffectExchange(self, peers, this.applier, checkpoints, catchUp, provenance);
+    this.programs = programs;
+    formats = new FormatSwitch(self, peers, alarms, programs);
     router =
         new MessageRouter(
             this,
@@ -190,7 +196,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
             sender,
             changes,
             floors,
-            effects);
+            effects,
+            formats);
   }
 
   Applier applier() {
@@ -213,7 +220,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** Whether this node leads, and has applied all that earlier leaders committed. */
   @Override
   public boolean leads() {
-    return applier.applied() >= leadsFrom;
+    return applier.applied() >= leadsFrom && !applier.hasSwitched();
   }
 
   /** A node that is returning waits for a leader's effects, even where its log is committed. */
@@ -570,6 +577,30 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     sender.tick();
     changes.tick(standing.voters(raft));
     report();
+    if (raft != null) {
+      switchIfDue(raft);
+    }
+  }
+
+  private void switchIfDue(RaftDriver driver) {
+    boolean fit = astray == null && !comparer.isDisputed() && !standing.ownDiskNearlyFull();
+    formats.tick(driver.voters(), proposer.isCurrent(), fit);
+    if (leads()) {
+      formats.proposeIfReady(driver);
+    } else if (isAnothers(checkpoints.format()) && formats.isOwnTurn(driver.voters())) {
+      handOver(checkpoints.format());
+    }
+  }
+
+  /** A format that no program of the package knows is left for the machine to refuse. */
+  private boolean isAnothers(int format) {
+    return format != programs.own() && format <= programs.newest();
+  }
+
+  private void handOver(int format) {
+    LOG.info("the program of format {} takes over", format);
+    close();
+    programs.handOver().accept(format);
   }
 
   /**
@@ -603,6 +634,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   private void run(LogStore opened, Checkpoint checkpoint) {
     log = opened;
+    if (isAnothers(checkpoint.format())) {
+      handOver(checkpoint.format());
+      return;
+    }
     votes.recall(opened.showable());
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);

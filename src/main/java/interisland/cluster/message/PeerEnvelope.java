@@ -78,6 +78,7 @@ public record PeerEnvelope(
           case PeerMessage.Noted noted -> out.u8('n').u64(noted.request()).u8(bit(noted.found()));
           case PeerMessage.RollCall call -> out.u8('L').u64(call.nonce());
           case PeerMessage.Present present -> out.u8('P').u64(present.nonce());
+          case PeerMessage.Formats own -> out.u8('P').u64(0).u8(own.runs()).u8(own.readyFor());
           case PeerMessage.Digest digest -> write(out, digest);
           case PeerMessage.AskApplied ask -> out.u8('a').varint(ask.position());
           case PeerMessage.HasApplied reply ->
@@ -134,7 +135,12 @@ public record PeerEnvelope(
       case 'q' -> new PeerMessage.AskNoted(in.u64(), Operation.Replacing.read(in), in.u8() != 0);
       case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
       case 'L' -> new PeerMessage.RollCall(in.u64());
-      case 'P' -> new PeerMessage.Present(in.u64());
+      case 'P' -> {
+        long nonce = in.u64();
+        yield in.remaining() > 0
+            ? new PeerMessage.Formats(in.u8(), in.u8())
+            : new PeerMessage.Present(nonce);
+      }
       case 'g' -> digest(in.varint(), parts(in), in);
       case 'a' -> new PeerMessage.AskApplied(in.varint());
       case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());

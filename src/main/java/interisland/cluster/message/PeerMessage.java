@@ -100,6 +100,12 @@ public sealed interface PeerMessage {
 
   record Present(long nonce) implements PeerMessage {}
 
+  /**
+   * A member that has joined says which format it runs, and the newest that it is ready to run. It
+   * travels as a {@link Present} that answers no roll call, which version 0.5.0 ignores.
+   */
+  record Formats(int runs, int readyFor) implements PeerMessage {}
+
   /** Asks to be told once the receiver has applied a position; see {@link Witnesses}. */
   record AskApplied(long position) implements PeerMessage {}
 

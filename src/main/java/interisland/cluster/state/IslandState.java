@@ -72,6 +72,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private volatile View view;
   private boolean viewWanted;
+  private int format = NEWEST_FORMAT;
   private Runnable requireOwner = () -> {};
 
   public IslandState(
@@ -241,6 +242,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     subjects.forEach(StateModule::interrupted);
   }
 
+  @Override
+  public void switchTo(int later) {
+    format = later;
+  }
+
   void setBack(SetBack step) {
     subjects.forEach(subject -> subject.setBack(step));
   }
@@ -263,7 +269,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private void flush() {
     flushes.forEach(Runnable::run);
-    store.put(MARKS, Cbor.encode(new Marks(NEWEST_FORMAT, island, epoch, view.position())));
+    store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
   }
 
   @Override
@@ -346,6 +352,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   public void redone(long entry, List<Member> voters) {
     Marks marks = readMarks();
 
+    format = NEWEST_FORMAT;
     epoch = marks.epoch();
     position = entry;
     reloads.forEach(Runnable::run);

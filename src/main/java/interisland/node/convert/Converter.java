@@ -10,6 +10,7 @@ import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.log.Mark;
+import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.state.IslandState;
 import interisland.federation.trust.Curves;
 import interisland.node.gateway.Island;
@@ -39,6 +40,7 @@ public final class Converter {
         out,
         (disk, draft) -> {
           convert(name, disk, old, Folders.create(draft));
+          Checkpoint.nameFormat(draft, ReplicatedMachine.NEWEST_FORMAT);
           Mark mark = old.manifest().mark();
           Checkpoint made =
               Checkpoint.seal(

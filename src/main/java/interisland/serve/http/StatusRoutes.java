@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Health;
@@ -28,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Status, health and metrics. They answer on any node, whatever state it is in. */
 public final class StatusRoutes implements RouteGroup {
+  /** The launcher names a later format if it has that one's program too. */
+  public static final int PACKAGE_FORMAT = Integer.getInteger("interisland.format", NEWEST_FORMAT);
+
+  /** The header by which {@code /healthz} says that the package has a later program than this. */
+  public static final String AWAITS_FORMAT = "Interisland-Awaits-Format";
+
   /** Zones beyond this many have no series of their own; those nearest their bounds come first. */
   public static final int MAX_ZONE_SERIES = 1000;
 
@@ -86,6 +93,9 @@ public final class StatusRoutes implements RouteGroup {
   }
 
   private void health(Call call) throws IOException {
+    if (PACKAGE_FORMAT > NEWEST_FORMAT) {
+      call.setHeader(AWAITS_FORMAT, Integer.toString(PACKAGE_FORMAT));
+    }
     if (!views.mayAnswer()) {
       throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node cannot prove that it is current");
     }

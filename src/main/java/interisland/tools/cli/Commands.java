@@ -67,6 +67,7 @@ final class Commands {
           LabCommand.class,
           CommandLine.HelpCommand.class,
           ConvertCommand.class,
+          ReplayCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 

@@ -2,7 +2,7 @@ package interisland.tools.cli;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
-import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -44,7 +44,7 @@ public final class Main {
 
   private static int handOver(String[] arguments) {
     try {
-      LastRelease.handOver(arguments);
+      Launcher.LAST_0_4.handOver(arguments);
     } catch (IOException e) {
       System.err.println("interisland: cannot run the last 0.4: " + e.getMessage());
     }

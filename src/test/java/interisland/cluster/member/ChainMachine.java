@@ -54,6 +54,9 @@ public final class ChainMachine implements ReplicatedMachine {
   /** The commands that this process has applied itself. */
   public long work;
 
+  /** Machines with other rules get another state from the same command. */
+  int rules;
+
   private long changedBytes;
 
   public ChainMachine(Store store, Witness witness) {
@@ -93,7 +96,7 @@ public final class ChainMachine implements ReplicatedMachine {
     if (holds(number) || !Arrays.equals(command, command(number, command.length))) {
       throw new AssertionError("command " + number + " was applied twice, or garbled");
     }
-    hash = (hash * 31 + number) * 31 + time + command.length;
+    hash = (hash * 31 + number) * 31 + time + command.length + rules;
     count++;
     work++;
     changedBytes += command.length;

@@ -11,7 +11,9 @@ import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
+import interisland.cluster.log.Programs;
 import interisland.cluster.log.ReplicatedLog.Role;
+import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.peer.MemoryNetwork;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +52,11 @@ public final class SimulatedIsland {
     /** Time that its state loop seems to have spent besides. */
     public long lostNanos;
 
+    /** The formats of the program that it runs, and of the newest in its package. */
+    int format = ReplicatedMachine.NEWEST_FORMAT;
+
+    int packageFormat = format;
+
     Node(String name) {
       member = new Member(name, name + ":1");
     }
@@ -76,6 +83,9 @@ public final class SimulatedIsland {
               member, nodes.stream().map(node -> node.member).toList(), environment, policy);
       machine = new ChainMachine(log.store(), witness);
       machine.failsOn = number -> failsOn.test(number);
+      machine.rules = format - ReplicatedMachine.NEWEST_FORMAT;
+      log.comeWith(
+          new Programs(format, packageFormat, next -> background.execute(() -> become(next))));
       ClusterNode own = log;
       log.start(
           machine,
@@ -88,6 +98,11 @@ public final class SimulatedIsland {
               assertThat(position)
                   .as("joined past all that was applied before the start")
                   .isGreaterThan(floor));
+    }
+
+    private void become(int next) {
+      format = next;
+      restartOn(disk);
     }
 
     /** A loop whose clock also counts the time that commands are meant to have taken. */

@@ -1,0 +1,58 @@
+package interisland.node.convert;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.base.udp.Exec;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs one of the package's programs, through {@code bin/interisland}. */
+public enum Launcher {
+  LAST_0_4("last-0.4"),
+  LAST_0_5("last-0.5"),
+  NEWEST("the newest program");
+
+  private final String title;
+
+  Launcher(String title) {
+    this.title = title;
+  }
+
+  /** The program that runs a checkpoint of format 5 or later. */
+  public static Launcher ofFormat(int format) {
+    return format == 5 ? LAST_0_5 : NEWEST;
+  }
+
+  /** Runs a command line in this process's place. It returns only by throwing. */
+  public void handOver(String... arguments) throws IOException {
+    Exec.replaceWith(command(arguments));
+  }
+
+  /** Runs a command line to its end. If it fails, the exception has what it printed. */
+  public void run(String... arguments) throws IOException {
+    Process process = new ProcessBuilder(command(arguments)).redirectErrorStream(true).start();
+    String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+    try {
+      if (process.waitFor() != 0) {
+        throw new IOException(
+            title + " could not read it: " + printed.strip().replace("interisland: ", ""));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while " + title + " ran " + arguments[0]);
+    }
+  }
+
+  private List<String> command(String... arguments) {
+    Path launcher = Path.of(System.getProperty("interisland.home", "."), "bin/interisland");
+    List<String> words = new ArrayList<>(List.of(launcher.toAbsolutePath().toString()));
+    if (this != NEWEST) {
+      words.add(title);
+    }
+    words.addAll(List.of(arguments));
+    return words;
+  }
+}
