@@ -6,6 +6,7 @@ import interisland.base.store.Store;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,8 @@ final class RealFiles implements Disk, AutoCloseable {
   }
 
   @Override
-  public Store gatherRemains(Path folder, byte[] from, Path working) {
-    return disk.gatherRemains(folder, from, working);
+  public Store gatherRemains(Path folder, byte[] from, Path working, Consumer<byte[]> afterGap) {
+    return disk.gatherRemains(folder, from, working, afterGap);
   }
 
   @Override

@@ -69,7 +69,7 @@ final class BlobFile {
   }
 
   /** CRC-32C, masked as RocksDB stores it. */
-  private static int checksum(ByteBuffer bytes) {
+  static int checksum(ByteBuffer bytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return Integer.rotateRight((int) crc.getValue(), 15) + 0xa282ead8;

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +44,11 @@ public interface Disk {
    * Gathers in {@code working} the rows from a key on that can still be read in the files of a
    * store from {@link #open}, even if its list of those files is lost. Rows that were deleted or
    * replaced may be among them.
+   *
+   * @param afterGap hears the first key that was written after each stretch of lost writes, of the
+   *     keys that have the first byte of {@code from}
    */
-  default Store gatherRemains(Path folder, byte[] from, Path working) {
+  default Store gatherRemains(Path folder, byte[] from, Path working, Consumer<byte[]> afterGap) {
     return open(folder);
   }
 

@@ -3,12 +3,9 @@ package interisland.base.store;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Compression;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
@@ -79,10 +76,8 @@ public record FiledValue(long file, long offset, int length, int checksum, int p
     byte[] value = new byte[length];
     try {
       files.read(file, offset, ByteBuffer.wrap(value));
-    } catch (EOFException | NoSuchFileException e) {
-      throw new DamagedException(fileIn(folder) + " is missing, or ends early", e);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + fileIn(folder), e);
+      throw DamagedException.ofRead(fileIn(folder), e);
     }
     if (!isAt(value, 0)) {
       throw ValueFiles.damaged(fileIn(folder));

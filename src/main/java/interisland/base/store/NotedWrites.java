@@ -20,7 +20,7 @@ public final class NotedWrites {
   static final int DELETE = 0;
   static final int PUT = 1;
   private static final int FILE = 2;
-  private static final int DELETE_RANGE = 15;
+  static final int DELETE_RANGE = 15;
   private static final int KEPT_BYTES = 512 << 10;
 
   private ByteWriter out = new ByteWriter();

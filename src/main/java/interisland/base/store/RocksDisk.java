@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -97,10 +98,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public Store gatherRemains(Path folder, byte[] from, Path working) {
+  public Store gatherRemains(Path folder, byte[] from, Path working, Consumer<byte[]> afterGap) {
     Store gathered = openCopy(null, working.resolve("rows"));
     try {
-      RocksRemains.gather(folder, from, gathered, working.resolve("recent"));
+      RocksRemains.gather(folder, from, gathered, afterGap);
       return gathered;
     } catch (RuntimeException e) {
       gathered.close();

@@ -1,16 +1,12 @@
 package interisland.base.store;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.MalformedException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -21,68 +17,92 @@ import org.slf4j.LoggerFactory;
 
 /** Reads a damaged store file by file, oldest first, so that it needs no manifest. */
 final class RocksRemains {
-  /** Above the number of any file of a new store. */
-  private static final int FIRST_NUMBER = 100_000;
-
-  private static final int SECTOR_BYTES = 4096;
   private static final Logger LOG = LoggerFactory.getLogger(RocksRemains.class);
 
-  private RocksRemains() {}
+  private final byte[] from;
+  private final Store target;
+  private final Consumer<byte[]> afterGap;
+  private boolean inGap;
+
+  /** RocksDB numbers all writes, so a batch shows whether any before it are missing. */
+  private long nextWrite;
+
+  private RocksRemains(byte[] from, Store target, Consumer<byte[]> afterGap) {
+    this.from = from;
+    this.target = target;
+    this.afterGap = afterGap;
+  }
 
   /** See {@link Disk#gatherRemains}. */
-  static void gather(Path folder, byte[] from, Store target, Path working) {
-    numbered(folder, "sst").forEach(table -> readTable(table, from, target));
-
-    // An empty store replays any write-ahead files that it finds.
-    RocksStore.writable(Folders.create(working), RocksSettings.scratch()).close();
-    int number = FIRST_NUMBER;
+  static void gather(Path folder, byte[] from, Store target, Consumer<byte[]> afterGap) {
+    RocksRemains remains = new RocksRemains(from, target, afterGap);
+    numbered(folder, "sst").forEach(remains::readTable);
     for (Path file : numbered(folder, "log")) {
-      copyReadable(file, working.resolve(number++ + ".log"));
-    }
-    try (Store recent = RocksStore.readOnly(working, RocksSettings.remains())) {
-      Page.copy(recent, from, new byte[] {-1}, target);
+      WriteAheadFile.read(file, remains::redo, () -> remains.inGap = true);
     }
   }
 
-  /** A sector that cannot be read is left as zeros, which the replay passes over. */
-  private static void copyReadable(Path file, Path copy) {
-    try (FileChannel in = FileChannel.open(file);
-        FileChannel out = FileChannel.open(copy, CREATE_NEW, WRITE)) {
-      for (long at = 0; at < in.size(); at += SECTOR_BYTES) {
-        ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
-        try {
-          in.read(sector, at);
-        } catch (IOException e) {
-          LOG.warn("{} cannot be read at {}: {}", file, at, e.getMessage());
-        }
-        Folders.write(out, at, Arrays.copyOf(sector.array(), sector.position()));
+  private void redo(byte[] batch) {
+    ByteReader in = new ByteReader(batch);
+    long first = Long.reverseBytes(in.u64());
+    inGap |= nextWrite != 0 && first != nextWrite;
+    nextWrite = first + Integer.reverseBytes(in.u32());
+    while (in.remaining() > 0) {
+      switch (in.u8()) {
+        case NotedWrites.PUT -> put(in.sized(), in.sized());
+        case NotedWrites.DELETE -> target.delete(in.sized());
+        case NotedWrites.DELETE_RANGE -> target.deleteRange(in.sized(), in.sized());
+        default -> throw new MalformedException("an unknown kind of write in a write-ahead file");
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
-  /** Reads a table from both ends, since each walk stops at damage. */
-  private static void readTable(Path file, byte[] from, Store target) {
+  private void put(byte[] key, byte[] value) {
+    if (Arrays.compareUnsigned(key, from) >= 0) {
+      target.put(key, value);
+    }
+    if (inGap && key[0] == from[0]) {
+      inGap = false;
+      afterGap.accept(key);
+    }
+  }
+
+  /** A walk stops at damage, so a second one comes from the end to find where that is over. */
+  private void readTable(Path file) {
     try (Options options = new Options();
         ReadOptions reading = new ReadOptions();
         SstFileReader table = new SstFileReader(options)) {
       table.open(file.toString());
-      try (SstFileReaderIterator up = table.newIterator(reading);
-          SstFileReaderIterator down = table.newIterator(reading)) {
-        for (up.seek(from); up.isValid(); up.next()) {
-          target.put(up.key(), up.value());
+      try (SstFileReaderIterator up = table.newIterator(reading)) {
+        copy(up, from);
+      } catch (RocksDBException e) {
+        damaged(file, e);
+        byte[] rest = null;
+        try (SstFileReaderIterator down = table.newIterator(reading);
+            SstFileReaderIterator up = table.newIterator(reading)) {
+          for (down.seekToLast(); down.isValid(); down.prev()) {
+            rest = down.key();
+          }
+          if (rest != null) {
+            copy(up, rest);
+          }
         }
-        for (down.seekToLast();
-            down.isValid() && Arrays.compareUnsigned(down.key(), from) >= 0;
-            down.prev()) {
-          target.put(down.key(), down.value());
-        }
-        up.status();
       }
     } catch (RocksDBException e) {
-      LOG.warn("{} cannot be read whole: {}", file, e.getMessage());
+      damaged(file, e);
     }
+  }
+
+  private void copy(SstFileReaderIterator rows, byte[] first) throws RocksDBException {
+    for (rows.seek(first); rows.isValid(); rows.next()) {
+      put(rows.key(), rows.value());
+    }
+    rows.status();
+  }
+
+  private void damaged(Path file, RocksDBException cause) {
+    LOG.warn("{} cannot be read whole: {}", file, cause.getMessage());
+    inGap = true;
   }
 
   private static List<Path> numbered(Path folder, String kind) {

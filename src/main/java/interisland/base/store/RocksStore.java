@@ -365,11 +365,17 @@ final class RocksStore implements Store {
   static UncheckedIOException failure(Path place, Exception cause) {
     String message = place + ": " + cause.getMessage();
     Status status = cause instanceof RocksDBException rocks ? rocks.getStatus() : null;
-    if (status != null && status.getCode() == Status.Code.Corruption) {
+    if (status != null && (status.getCode() == Status.Code.Corruption || isFailedRead(status))) {
       return new DamagedException(message, cause);
     }
     return status != null && status.getSubCode() == Status.SubCode.NoSpace
         ? new UnwritableException(message, cause)
         : new UncheckedIOException(message, new IOException(cause));
+  }
+
+  /** RocksDB has one code for most of the system's errors, and names the call only in its text. */
+  private static boolean isFailedRead(Status status) {
+    return status.getCode() == Status.Code.IOError
+        && String.valueOf(status.getState()).matches("(?s).*While (pread|reading file).*");
   }
 }

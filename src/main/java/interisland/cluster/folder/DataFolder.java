@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -275,9 +276,18 @@ public final class DataFolder {
     }
   }
 
-  /** The log after a position, as far as it can be read, however damaged. */
-  public LogStore remainsOfLog(long after) {
-    return new LogStore(disk.gatherRemains(log, LogStore.entryKey(after + 1), newScratch("log")));
+  /**
+   * The log after a position, as far as it can be read, however damaged.
+   *
+   * @param afterGap hears the position of each entry that was the first after lost writes
+   */
+  public LogStore remainsOfLog(long after, LongConsumer afterGap) {
+    return new LogStore(
+        disk.gatherRemains(
+            log,
+            LogStore.entryKey(after + 1),
+            newScratch("log"),
+            key -> afterGap.accept(LogStore.positionOf(key))));
   }
 
   /** The newest checkpoint, with the second copy of its manifest if its own cannot be read. */

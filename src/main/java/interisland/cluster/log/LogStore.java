@@ -199,7 +199,7 @@ public final class LogStore implements AutoCloseable {
     store.scan(
         entryKey(position),
         entryKey(Long.MAX_VALUE),
-        (key, value) -> visitor.test(decode(ByteBuffer.wrap(key).getLong(1), value)));
+        (key, value) -> visitor.test(decode(positionOf(key), value)));
   }
 
   public void append(LogRecord entry) {
@@ -367,6 +367,10 @@ public final class LogStore implements AutoCloseable {
 
   public static byte[] entryKey(long position) {
     return new ByteWriter().u8(ENTRY).u64(position).toBytes();
+  }
+
+  public static long positionOf(byte[] entryKey) {
+    return ByteBuffer.wrap(entryKey).getLong(1);
   }
 
   private static byte[] memberKey(int table, Member peer) {

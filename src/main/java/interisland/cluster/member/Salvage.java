@@ -63,6 +63,9 @@ public final class Salvage {
   /** Whether the log is what could be gathered of a damaged one. */
   private boolean inPieces;
 
+  /** The entries that were the first to be written after writes that are lost. */
+  private final Set<Long> afterGaps = new TreeSet<>();
+
   private Salvage(Disk disk, Owner owner) {
     this.disk = disk;
     this.owner = owner;
@@ -95,7 +98,9 @@ public final class Salvage {
       try (LogStore log = log(checkpoint)) {
         replay(log, checkpoint, state);
       }
-      owner.amend();
+      if (!state.hasSwitched()) {
+        owner.amend();
+      }
       return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
     }
   }
@@ -144,12 +149,13 @@ public final class Salvage {
       owner.logDamaged();
       inPieces = true;
     }
-    return data.remainsOfLog(checkpoint.position());
+    return data.remainsOfLog(checkpoint.position(), afterGaps::add);
   }
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
     Set<Long> failed = givenUp(log, state.mark());
-    for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
+    for (LogRecord entry;
+        !state.hasSwitched() && (entry = following(log, state.mark())) != null; ) {
       try {
         var _ =
             failed.contains(entry.position())
@@ -162,7 +168,9 @@ public final class Salvage {
         state.restore(checkpoint);
       }
     }
-    failed.stream().filter(each -> each > checkpoint.position()).forEach(owner::skipped);
+    failed.stream()
+        .filter(each -> each > checkpoint.position() && each <= state.mark().position())
+        .forEach(owner::skipped);
   }
 
   /** The entries that the island skipped, and the operator's choice unless it was overruled. */
@@ -199,21 +207,25 @@ public final class Salvage {
 
   /**
    * A damaged log may have lost the writes that replaced an earlier leader's entries. Then the term
-   * falls, or rises without the entry that begins each term.
+   * falls, or rises where it should not.
    */
   private @Nullable LogRecord following(LogStore log, Mark mark) {
     try {
       LogRecord entry = log.entry(mark.position() + 1);
       return entry == null
               || entry.term() < mark.term()
-              || (inPieces
-                  && entry.term() > mark.term()
-                  && !(Operation.decode(entry.operation()) instanceof Operation.NewTerm))
+              || (inPieces && entry.term() > mark.term() && !beginsTermAfter(entry, mark))
           ? null
           : entry;
     } catch (UncheckedIOException _) {
       owner.logDamaged();
       return null;
     }
+  }
+
+  /** A lone voter's entries are never replaced, so lost writes cast no doubt on its next term. */
+  private boolean beginsTermAfter(LogRecord entry, Mark mark) {
+    return Operation.decode(entry.operation()) instanceof Operation.NewTerm
+        && (mark.voters().size() == 1 || !afterGaps.contains(entry.position()));
   }
 }

@@ -41,7 +41,8 @@ class RocksRemainsTest {
       Files.write(table, bytes);
 
       List<Integer> rows = new ArrayList<>();
-      try (Store remains = disk.gatherRemains(log, new byte[] {0}, folder.resolve("remains"))) {
+      try (Store remains =
+          disk.gatherRemains(log, new byte[] {0}, folder.resolve("remains"), _ -> {})) {
         remains.scan(
             new byte[] {0},
             new byte[] {-1},
@@ -52,6 +53,41 @@ class RocksRemainsTest {
             });
       }
       assertThat(rows).hasSizeBetween(ROWS - ROWS / 10, ROWS - 1).startsWith(0).endsWith(ROWS - 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30, 40, 50, 60, 70, 80})
+  void aFlippedBitInAWriteAheadFileCostsOnlyTheRestOfItsBlock(int percent) throws IOException {
+    Path log = folder.resolve("log");
+    try (RocksDisk disk = new RocksDisk(folder)) {
+      try (Store store = disk.open(log)) {
+        for (int row = 0; row < 100; row++) {
+          store.put(new ByteWriter().u32(row).toBytes(), new byte[20_000]);
+          store.sync();
+        }
+      }
+      Path file =
+          Folders.list(log).stream()
+              .filter(each -> each.toString().endsWith(".log"))
+              .toList()
+              .getLast();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 100 * percent] ^= 1;
+      Files.write(file, bytes);
+
+      List<Integer> rows = new ArrayList<>();
+      List<Integer> afterGaps = new ArrayList<>();
+      try (Store remains =
+          disk.gatherRemains(
+              log,
+              new byte[] {0},
+              folder.resolve("remains"),
+              key -> afterGaps.add(new ByteReader(key).u32()))) {
+        remains.scanPrefix(new byte[] {0}, (key, _) -> rows.add(new ByteReader(key).u32()));
+      }
+      assertThat(rows).hasSizeBetween(97, 99).startsWith(0).endsWith(99);
+      assertThat(afterGaps).singleElement().matches(row -> !rows.contains(row - 1));
     }
   }
 
