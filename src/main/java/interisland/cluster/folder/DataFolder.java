@@ -31,6 +31,7 @@ public final class DataFolder {
   /** The name of the stamp until the first start. */
   public static final long FOUNDING_STAMP = 0;
 
+  private static final String CHECKPOINTS = "checkpoints";
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
   private final Disk disk;
@@ -51,7 +52,7 @@ public final class DataFolder {
     this.disk = disk;
     log = disk.root().resolve("log");
     nextLog = disk.root().resolve("next-log");
-    checkpoints = disk.root().resolve("checkpoints");
+    checkpoints = disk.root().resolve(CHECKPOINTS);
     scratch = disk.root().resolve("scratch");
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
@@ -183,7 +184,23 @@ public final class DataFolder {
 
   /** Oldest first. */
   public List<Path> checkpoints() {
-    return Folders.list(checkpoints).stream()
+    return checkpointsOf(disk.root());
+  }
+
+  /** The format of a folder's newest checkpoint, if that can be read. It takes no lock. */
+  public static Optional<Integer> formatOf(Path root) {
+    try {
+      return checkpointsOf(root).reversed().stream()
+          .findFirst()
+          .map(Checkpoint::read)
+          .map(Checkpoint::format);
+    } catch (MalformedException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<Path> checkpointsOf(Path root) {
+    return Folders.list(root.resolve(CHECKPOINTS)).stream()
         .filter(path -> String.valueOf(path.getFileName()).matches("\\d{19}"))
         .toList();
   }

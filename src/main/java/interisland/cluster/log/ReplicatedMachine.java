@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
-  /** The one format of commands, peer messages and checkpoints that this version knows. */
-  int NEWEST_FORMAT = 5;
+  /** The one format whose log this version applies, and whose checkpoints it writes. */
+  int NEWEST_FORMAT = 6;
+
+  /** The earliest format whose checkpoints it reads, as in a backup. */
+  int OLDEST_FORMAT = 5;
 
   /** A checkpoint's state outside the store. Nothing reads it until it is adopted. */
   interface Draft {

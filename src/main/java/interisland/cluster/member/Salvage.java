@@ -46,6 +46,11 @@ public final class Salvage {
       Page.copy(damaged, new byte[0], new byte[] {-1}, fresh);
     }
 
+    /** The checkpoint in scratch that an earlier program wrote at the log's switch, if any. */
+    default @Nullable Path switched() {
+      return null;
+    }
+
     /** Changes the machine once it has the whole log. */
     default void amend() {}
 
@@ -77,6 +82,14 @@ public final class Salvage {
     return new Salvage(disk, owner).run(machine);
   }
 
+  /** The format of the checkpoint from which a salvage would start. */
+  public static int format(Disk disk) {
+    DataFolder data = DataFolder.ofStopped(disk);
+    data.checkWritable();
+    return usable(disk.root(), () -> data.standIn().orElseGet(data::newestByEitherManifest))
+        .format();
+  }
+
   /**
    * A checkpoint, such as a backup's, or else what can be read of it. An earlier version may have
    * listed a damaged table under a good checksum.
@@ -90,18 +103,24 @@ public final class Salvage {
   private Path run(Function<Store, ReplicatedMachine> machine) {
     // Otherwise a wrong owner would pass for damage.
     data.checkWritable();
-    data.clearScratch();
+    Path switched = owner.switched();
+    if (switched == null) {
+      data.clearScratch();
+    } else {
+      data.clearScratchBut(switched);
+    }
     try (SwappableStore store = new SwappableStore()) {
       ReplicatedState state = new ReplicatedState(data, store, machine.apply(store));
       Checkpoint checkpoint = usable(disk.root(), () -> data.standIn().orElseGet(this::newest));
-      state.restore(checkpoint);
+      Checkpoint start = switched == null ? checkpoint : Checkpoint.read(switched);
+      state.restore(start);
       try (LogStore log = log(checkpoint)) {
-        replay(log, checkpoint, state);
+        replay(log, start, state);
       }
       if (!state.hasSwitched()) {
         owner.amend();
       }
-      return state.beginCheckpoint(data.newScratch("salvage"), null, false).get().folder();
+      return state.beginCheckpoint(data.newScratch("salvaged"), null, false).get().folder();
     }
   }
 

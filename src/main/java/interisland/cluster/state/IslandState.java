@@ -180,7 +180,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private static MalformedException unreadable(int format) {
     return new MalformedException(
-        "the data is in format " + format + ", and this version reads only " + NEWEST_FORMAT);
+        "the data is in format " + format + ", and this version runs only " + NEWEST_FORMAT);
   }
 
   private byte[] encode(Command<?> command) {
@@ -337,7 +337,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private Marks readMarks() {
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
-    if (marks.format() != NEWEST_FORMAT) {
+    if (marks.format() < OLDEST_FORMAT || marks.format() > NEWEST_FORMAT) {
       throw unreadable(marks.format());
     }
     if (!marks.island().equals(island)) {

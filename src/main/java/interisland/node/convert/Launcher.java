@@ -3,11 +3,13 @@ package interisland.node.convert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.udp.Exec;
+import interisland.cluster.folder.DataFolder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs one of the package's programs, through {@code bin/interisland}. */
 public enum Launcher {
@@ -24,6 +26,13 @@ public enum Launcher {
   /** The program that runs a checkpoint of format 5 or later. */
   public static Launcher ofFormat(int format) {
     return format == 5 ? LAST_0_5 : NEWEST;
+  }
+
+  /** The earlier program that runs a data folder, if this one does not. */
+  public static Optional<Launcher> earlierOwnerOf(Path data) {
+    return LastRelease.owns(data)
+        ? Optional.of(LAST_0_4)
+        : DataFolder.formatOf(data).map(Launcher::ofFormat).filter(owner -> owner != NEWEST);
   }
 
   /** Runs a command line in this process's place. It returns only by throwing. */

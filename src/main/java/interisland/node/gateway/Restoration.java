@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
+import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.member.Founding;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an island on from an old checkpoint, in a new epoch. Every node of the new cluster needs
@@ -72,7 +74,20 @@ public record Restoration(
 
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
+    return salvage(island, disk, curves, null);
+  }
+
+  /** Goes on from what an earlier program made of the log, if that stopped at a switch. */
+  public static Salvaged salvage(
+      String island, Disk disk, Curves curves, @Nullable Salvaged earlier) {
+    if (earlier != null
+        && Checkpoint.read(earlier.checkpoint()).format() < ReplicatedMachine.NEWEST_FORMAT) {
+      return earlier;
+    }
     Salvager salvager = new Salvager(island, disk, curves);
+    if (earlier != null) {
+      salvager.follow(earlier);
+    }
     Path checkpoint = Salvage.of(disk, salvager::machine, salvager);
     IslandState state = salvager.state();
     Map<Name, Integer> serials = new TreeMap<>();
@@ -82,7 +97,7 @@ public record Restoration(
         checkpoint,
         state.epoch(),
         state.position(),
-        state.time() > 0 ? state.time() : state.epoch(),
+        state.time() > 0 ? state.time() : earlier == null ? state.epoch() : earlier.time(),
         serials,
         salvager.skipped,
         salvager.logDamaged,

@@ -25,11 +25,22 @@ final class Salvager implements Salvage.Owner {
   private final Disk disk;
   private final Curves curves;
   private @Nullable Island island;
+  private @Nullable Path switched;
 
   Salvager(String name, Disk disk, Curves curves) {
     this.name = name;
     this.disk = disk;
     this.curves = curves;
+  }
+
+  void follow(Restoration.Salvaged earlier) {
+    switched = earlier.checkpoint();
+    skipped.addAll(earlier.skipped());
+  }
+
+  @Override
+  public @Nullable Path switched() {
+    return switched;
   }
 
   IslandState machine(Store store) {

@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * checkpoint's manifest.
  */
 public final class BackupFile {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** The format of an archive around a checkpoint of version 0.4 or earlier. */
   private static final int OLD_FORMAT = 1;
@@ -157,7 +157,7 @@ public final class BackupFile {
     }
     JsonNode label = Json.MAPPER.readTree(zip.readNBytes(MAX_LABEL_BYTES));
     int format = label.path("format").asInt(0);
-    if (format != FORMAT && format != OLD_FORMAT) {
+    if (format < OLD_FORMAT || format > FORMAT) {
       throw new Refusal(
           Refusal.Reason.INVALID,
           "%s has format %d, and this version reads up to format %d"

@@ -1,17 +1,21 @@
 package interisland.node.recovery;
 
+import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.log.Member;
 import interisland.cluster.member.Founding;
+import interisland.cluster.member.Salvage;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.SettingsFile;
+import interisland.node.convert.Launcher;
 import interisland.node.gateway.Restoration;
 import interisland.ticket.Journal;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -99,9 +103,35 @@ public final class StoppedNode implements AutoCloseable {
     }
   }
 
-  /** Reads all that the folder holds, and leaves the node as it was. */
-  public Restoration.Salvaged salvage() {
-    return Restoration.salvage(config.party().name(), disk, Curves.REAL);
+  /**
+   * Has the last 0.5 apply the part of the log that is its own. Null if there is none. The folder
+   * must not be locked, since that program locks it.
+   */
+  public static Restoration.@Nullable Salvaged replayEarlierFormat(NodeConfig config)
+      throws IOException {
+    Launcher owner;
+    try (StoppedNode node = new StoppedNode(config)) {
+      owner = Launcher.ofFormat(Salvage.format(node.disk));
+    }
+    if (owner == Launcher.NEWEST) {
+      return null;
+    }
+    Path result = Files.createTempFile("interisland", ".replayed");
+    try {
+      owner.run("replay", config.file().toString(), result.toString());
+      return Cbor.decode(Files.readAllBytes(result), Restoration.Salvaged.class);
+    } finally {
+      Folders.delete(result);
+    }
+  }
+
+  /**
+   * Reads all that the folder holds, and leaves the node as it was.
+   *
+   * @param earlier what {@link #replayEarlierFormat} gave
+   */
+  public Restoration.Salvaged salvage(Restoration.@Nullable Salvaged earlier) {
+    return Restoration.salvage(config.party().name(), disk, Curves.REAL, earlier);
   }
 
   /** Makes this node the only member of a new cluster. */

@@ -2,8 +2,10 @@ package interisland.tools.cli;
 
 import interisland.base.health.Health;
 import interisland.dns.Name;
+import interisland.node.convert.Launcher;
 import interisland.tools.client.ApiClient;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,7 +69,6 @@ final class Commands {
           LabCommand.class,
           CommandLine.HelpCommand.class,
           ConvertCommand.class,
-          ReplayCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 
@@ -107,18 +108,22 @@ final class Commands {
           parsed.asCommandLineList().getLast(),
           "an argument has bytes that this locale cannot read. Set LC_ALL=C.UTF-8, or in a record write each as \\DDD");
     }
-    return asksLastRelease(parsed.asCommandLineList().getLast())
-        ? Main.HAND_OVER
-        : new CommandLine.RunLast().execute(parsed);
+    return earlierProgram(parsed.asCommandLineList().getLast())
+        .map(Main::handOverTo)
+        .orElseGet(() -> new CommandLine.RunLast().execute(parsed));
   }
 
-  /** An island that has not been switched has the orders of 0.4, so that program gives them. */
-  private static boolean asksLastRelease(CommandLine command) {
-    return !command.isUsageHelpRequested()
-        && !command.isVersionHelpRequested()
-        && !FOR_ANY_VERSION.contains(command.getCommandName())
-        && command.getMixins().values().stream()
-            .anyMatch(mixin -> mixin instanceof Target target && target.runsLastRelease());
+  /** An island that has not been switched has an earlier program's orders, so that gives them. */
+  private static Optional<Launcher> earlierProgram(CommandLine command) {
+    if (command.isUsageHelpRequested()
+        || command.isVersionHelpRequested()
+        || FOR_ANY_VERSION.contains(command.getCommandName())) {
+      return Optional.empty();
+    }
+    return command.getMixins().values().stream()
+        .filter(Target.class::isInstance)
+        .flatMap(target -> ((Target) target).earlierProgram().stream())
+        .findFirst();
   }
 
   private static int misused(ParameterException mistake, String[] arguments) {

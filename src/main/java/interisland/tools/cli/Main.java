@@ -12,6 +12,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
@@ -24,9 +25,6 @@ public final class Main {
   static final int UNREACHABLE = 4;
   static final int TROUBLE = 5;
 
-  /** No exit status: the data or the island is of version 0.4, whose program takes the command. */
-  static final int HAND_OVER = -1;
-
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -36,17 +34,22 @@ public final class Main {
     StandardOutput out = new StandardOutput();
     System.setOut(new PrintStream(out, true, System.out.charset()));
     int status = run(arguments);
-    if (status == HAND_OVER) {
-      status = handOver(arguments);
+    if (status < 0) {
+      status = handOver(Launcher.values()[~status], arguments);
     }
     System.exit(out.failure().map(Main::outputLost).orElse(status));
   }
 
-  private static int handOver(String[] arguments) {
+  /** In place of an exit status: the data or the island is an earlier program's, which goes on. */
+  static int handOverTo(Launcher program) {
+    return ~List.of(Launcher.values()).indexOf(program);
+  }
+
+  private static int handOver(Launcher program, String[] arguments) {
     try {
-      Launcher.LAST_0_4.handOver(arguments);
+      program.handOver(arguments);
     } catch (IOException e) {
-      System.err.println("interisland: cannot run the last 0.4: " + e.getMessage());
+      System.err.println("interisland: cannot run the earlier version: " + e.getMessage());
     }
     return FAILED;
   }

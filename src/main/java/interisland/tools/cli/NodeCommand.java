@@ -5,12 +5,13 @@ import interisland.node.Founder;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
 import interisland.node.config.NodeConfig;
-import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import interisland.node.recovery.NewSiteMark;
 import interisland.node.relay.RelayProcess;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -53,8 +54,9 @@ final class NodeCommand implements Callable<Integer> {
 
   static int run(Path file) throws IOException {
     NodeConfig config = NodeConfig.read(file);
-    if (LastRelease.owns(config.data())) {
-      return Main.HAND_OVER;
+    Optional<Launcher> owner = Launcher.earlierOwnerOf(config.data());
+    if (owner.isPresent()) {
+      return Main.handOverTo(owner.get());
     }
     config
         .unaddressedNeighbours()

@@ -3,8 +3,10 @@ package interisland.tools.cli;
 import interisland.dns.Name;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import interisland.node.gateway.Restoration;
 import interisland.node.recovery.StoppedNode;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -34,15 +36,16 @@ final class SalvageCommand implements Callable<Integer> {
   @Mixin private final Output output = new Output();
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     NodeConfig config = NodeConfig.read(file);
     if (LastRelease.owns(config.data())) {
-      return Main.HAND_OVER;
+      return Main.handOverTo(Launcher.LAST_0_4);
     }
     StoppedNode.Choices choices = newEpoch.choices(null);
+    output.note("Reading the log in " + config.data());
+    Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
     try (StoppedNode node = new StoppedNode(config)) {
-      output.note("Reading the log in " + config.data());
-      Restoration.Salvaged salvaged = node.salvage();
+      Restoration.Salvaged salvaged = node.salvage(earlier);
       Map<String, Long> held = new LinkedHashMap<>();
       salvaged
           .serials()

@@ -1,10 +1,11 @@
 package interisland.tools.cli;
 
 import interisland.node.config.NodeConfig;
-import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import interisland.node.recovery.StoppedNode;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,8 +31,9 @@ final class SkipCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     NodeConfig config = NodeConfig.read(file);
-    if (LastRelease.owns(config.data())) {
-      return Main.HAND_OVER;
+    Optional<Launcher> owner = Launcher.earlierOwnerOf(config.data());
+    if (owner.isPresent()) {
+      return Main.handOverTo(owner.get());
     }
     try (StoppedNode node = new StoppedNode(config)) {
       node.skip(position);

@@ -8,7 +8,9 @@ import interisland.base.health.Refusal;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.OwnNode;
 import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import interisland.node.site.Site;
+import interisland.serve.http.StatusRoutes;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Endpoints;
 import interisland.tools.lab.Lab;
@@ -21,8 +23,10 @@ import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -131,14 +135,29 @@ final class Target {
     return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
   }
 
-  /** Whether the first node to reply runs the last 0.4. The command itself reports any failure. */
-  boolean runsLastRelease() {
+  /** The earlier program that the first node to reply runs. The command reports any failure. */
+  Optional<Launcher> earlierProgram() {
     try {
       List<ApiClient> clients = isWholeLab() ? islands() : List.of(anonymous());
-      return clients.stream().allMatch(client -> client.sendsHeader(LastRelease.HEADER));
+      List<Launcher> earlier =
+          clients.stream()
+              .map(Target::programOf)
+              .takeWhile(each -> each != Launcher.NEWEST)
+              .toList();
+      return earlier.size() < clients.size()
+          ? Optional.empty()
+          : earlier.stream().max(Comparator.naturalOrder());
     } catch (IOException | UncheckedIOException | Refusal | MalformedException _) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  private static Launcher programOf(ApiClient client) {
+    Set<String> headers = client.headersAmong(LastRelease.HEADER, StatusRoutes.AWAITS_FORMAT);
+    if (headers.isEmpty()) {
+      return Launcher.NEWEST;
+    }
+    return headers.contains(LastRelease.HEADER) ? Launcher.LAST_0_4 : Launcher.LAST_0_5;
   }
 
   /** Whether the options name a lab but no island of it. */

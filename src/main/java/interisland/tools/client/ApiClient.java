@@ -26,11 +26,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -165,16 +168,22 @@ public final class ApiClient {
     return status(url).equals(OptionalInt.of(HttpURLConnection.HTTP_OK));
   }
 
-  /** Asks all servers for {@code /healthz} at once, and says if the first reply has this header. */
   public boolean sendsHeader(String name) {
-    List<Callable<Boolean>> probes = new ArrayList<>();
+    return !headersAmong(name).isEmpty();
+  }
+
+  /** Asks all servers for {@code /healthz} at once, and says which of these the first reply has. */
+  public Set<String> headersAmong(String... names) {
+    List<Callable<Set<String>>> probes = new ArrayList<>();
     for (URI server : servers) {
       probes.add(
           () -> {
             HttpURLConnection connection = open(server.resolve("/healthz"), PROBE_PATIENCE);
             try {
               connection.getResponseCode();
-              return connection.getHeaderField(name) != null;
+              return Stream.of(names)
+                  .filter(name -> connection.getHeaderField(name) != null)
+                  .collect(Collectors.toSet());
             } finally {
               connection.disconnect();
             }
@@ -184,10 +193,10 @@ public final class ApiClient {
     try {
       return threads.invokeAny(probes);
     } catch (ExecutionException _) {
-      return false;
+      return Set.of();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      return false;
+      return Set.of();
     } finally {
       threads.shutdown();
     }

@@ -48,6 +48,7 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
   /** A lab of the samples' scenario, with the configs of the program that runs this one. */
   static RunningLab stopped(String name, Path stored) throws IOException {
     Release.LAST.require();
+    Release.LAST_OF_5.require();
     RunningLab lab =
         LastRelease.owns(stored.resolve("data"))
             ? RunningLab.upUnswitched(name, FormatFixture.SCENARIO)

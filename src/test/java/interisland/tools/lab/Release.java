@@ -10,8 +10,10 @@ public enum Release {
   FORMAT_2("9793e0a", 2),
   FORMAT_3("60910a2", 3),
   FORMAT_4("c1116320", 4),
-  /** The one that this version hands old data to. */
-  LAST("last-0.4", 4);
+  FORMAT_5("185f5fcb", 5),
+  /** The one that this version hands data of formats 1 to 4 to. */
+  LAST("last-0.4", 4),
+  LAST_OF_5("last-0.5", 5);
 
   private final String commit;
   private final int format;
