@@ -11,9 +11,9 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's way from its start to its island's present, by the leader's {@link Effects}. It asks for
- * them until the leader has next to none left, and the node opens its session only then. The raft
- * loop gathers them while the state loop redoes the last, so that the slower that is, the fewer
- * times the machine has to reload.
+ * them until the leader has next to none left, or they bring it no nearer, and the node opens its
+ * session only then. The raft loop gathers them while the state loop redoes the last, so that the
+ * slower that is, the fewer times the machine has to reload.
  */
 public final class Return {
   /** The most that waits here, unless one answer is larger. */
@@ -24,6 +24,12 @@ public final class Return {
 
   /** Once no more than this is missing, the log is as quick. */
   private static final int LAST_BYTES = 256 << 10;
+
+  /**
+   * Each run costs a reload of the machine, during which the island goes on. After so many in a row
+   * that have not narrowed the gap, the log is the better way, as it needs no reload.
+   */
+  private static final int MAX_FUTILE_RUNS = 2;
 
   private static final int PATIENCE_TICKS = 4;
 
@@ -44,6 +50,13 @@ public final class Return {
   /** Whether the leader has once had no more to give. */
   private boolean drained;
 
+  /** How far a peer has said that the log is committed. This node's own may be far behind. */
+  private long present;
+
+  /** The fewest entries that were missing at the start of a run. */
+  private long leastGap = Long.MAX_VALUE;
+
+  private int futileRuns;
   private boolean stalled;
   private int silentTicks;
   private long tickedNanos;
@@ -81,7 +94,9 @@ public final class Return {
     }
   }
 
-  public synchronized void received(long after, byte[] frames) {
+  /** Takes an answer from a peer whose log is committed at least this far. */
+  public synchronized void received(long after, byte[] frames, long committed) {
+    present = Math.max(present, committed);
     if (after != asked) {
       return;
     }
@@ -132,8 +147,17 @@ public final class Return {
         at = next.to().position();
       }
     }
+    if (!forDraft && !run.isEmpty()) {
+      noteGap(Math.max(present, committed) - applied);
+    }
     askAhead();
     return run;
+  }
+
+  private void noteGap(long entries) {
+    futileRuns = entries < leastGap ? 0 : futileRuns + 1;
+    leastGap = Math.min(leastGap, entries);
+    ended |= futileRuns >= MAX_FUTILE_RUNS;
   }
 
   /** Whether the next entry must come from the log, because the effects start later. */

@@ -30,6 +30,9 @@ final class EffectExchange {
    */
   private ByteWriter buffer = new ByteWriter();
 
+  /** How far the peer that was last asked had said that its log is committed. */
+  private long committedThere;
+
   EffectExchange(
       Member self,
       Peers peers,
@@ -58,6 +61,8 @@ final class EffectExchange {
     if (source.equals(self)) {
       applier.onReturn(Return::end);
     } else {
+      PeerMessage.Hello hello = peers.current(source);
+      committedThere = hello == null ? 0 : hello.committed();
       peers.send(source, new PeerMessage.WantEffects(after, catchUp.wantsShortcut()));
     }
   }
@@ -98,7 +103,7 @@ final class EffectExchange {
     if (some.frames().hasRemaining() && applier.isReturning()) {
       provenance.copying();
     }
-    applier.onReturn(way -> way.received(some.after(), some.frames().array()));
+    applier.onReturn(way -> way.received(some.after(), some.frames().array(), committedThere));
   }
 
   boolean wants(PeerMessage.Shortcut shortcut) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,33 @@ class ReturnTest {
     island.assertConverges();
     assertThat(follower.machine.restores).isEqualTo(2);
     assertThat(follower.machine.work).isLessThan(FEW);
+  }
+
+  /** With many commands, more gathers in one reload than the node asks for at a time. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 25})
+  void aNodeThatReloadsSlowlyReturnsWhileCommandsGoOn(int commands) {
+    island = new SimulatedIsland(1, 3, new CheckpointPolicy(1 << 30, 1_000_000, 1 << 30));
+    Node follower = miss();
+    follower.start();
+    island.leader().machine.hasLargeEffects = true;
+    AtomicBoolean reloading = new AtomicBoolean();
+    follower.machine.duringReload =
+        () -> {
+          reloading.set(true);
+          follower.state.pause();
+        };
+    for (int reloads = 0; reloads < 8 && !follower.log.joined().isDone(); reloads++) {
+      island.await("a reload", () -> reloading.get() || follower.log.joined().isDone(), 10_000);
+      for (int i = 0; i < commands; i++) {
+        island.await(island.leader().propose(700 << 10));
+      }
+      reloading.set(false);
+      follower.state.resume();
+    }
+    assertThat(follower.log.joined()).isDone();
+    follower.machine.duringReload = () -> {};
+    island.assertConverges();
   }
 
   @Test

@@ -48,6 +48,12 @@ public final class ChainMachine implements ReplicatedMachine {
   /** What happens on other threads while the next restore has yet to read its folder. */
   Consumer<Path> duringRestore = _ -> {};
 
+  /** What happens while the machine reloads after effects. */
+  public Runnable duringReload = () -> {};
+
+  /** Whether its effects are as large as the commands that they stand for. */
+  public boolean hasLargeEffects;
+
   /** Which commands throw, after they have changed the state. */
   public LongPredicate failsOn = _ -> false;
 
@@ -142,13 +148,14 @@ public final class ChainMachine implements ReplicatedMachine {
     byte[] saved = new ByteWriter().u64(hash).u64(count).toBytes();
     store.put(HASH, saved);
     boolean large = changedBytes > 1 << 20;
+    int padding = hasLargeEffects ? (int) changedBytes : 0;
     changedBytes = 0;
-    return large ? null : saved;
+    return large ? null : Arrays.copyOf(saved, saved.length + padding);
   }
 
   @Override
   public void redo(byte[] changes) {
-    assertThat(store.get(HASH)).isEqualTo(changes);
+    assertThat(store.get(HASH)).isEqualTo(Arrays.copyOf(changes, 2 * Long.BYTES));
     ByteReader in = new ByteReader(changes);
     hash = in.u64();
     count = in.u64();
@@ -156,6 +163,7 @@ public final class ChainMachine implements ReplicatedMachine {
 
   @Override
   public void redone(long at, List<Member> voters) {
+    duringReload.run();
     position = at;
     witness.state(at, hash, voters);
   }
