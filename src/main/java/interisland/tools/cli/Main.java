@@ -25,6 +25,8 @@ public final class Main {
   static final int UNREACHABLE = 4;
   static final int TROUBLE = 5;
 
+  private static final List<Launcher> PROGRAMS = List.of(Launcher.values());
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -35,14 +37,14 @@ public final class Main {
     System.setOut(new PrintStream(out, true, System.out.charset()));
     int status = run(arguments);
     if (status < 0) {
-      status = handOver(Launcher.values()[~status], arguments);
+      status = handOver(PROGRAMS.get(~status), arguments);
     }
     System.exit(out.failure().map(Main::outputLost).orElse(status));
   }
 
   /** In place of an exit status: the data or the island is an earlier program's, which goes on. */
   static int handOverTo(Launcher program) {
-    return ~List.of(Launcher.values()).indexOf(program);
+    return ~PROGRAMS.indexOf(program);
   }
 
   private static int handOver(Launcher program, String[] arguments) {
