@@ -80,7 +80,7 @@ class ConverterTest {
     try (Converted made = Converted.of("luna", folder)) {
       Path out = folder.resolve("again");
       assertThatThrownBy(() -> Converter.island("luna", made.output().folder(), out))
-          .hasMessageContaining("is in format 5");
+          .hasMessageContaining("is in format 6");
       assertThatThrownBy(() -> Converter.island("earth", made.input().folder(), out))
           .hasMessageContaining("belongs to island luna");
       assertThat(Folders.list(folder)).hasSize(1);
