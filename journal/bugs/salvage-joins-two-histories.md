@@ -12,7 +12,18 @@ Found by reading the code.
 
 **Cost.** None.
 
-**What it cannot see.** Lost writes that end exactly where yet another term begins. `salvage` still says that the log is damaged.
+## Lost writes that end where a term begins
+
+This is the second half of KL7 in `KNOWN-BUGS.md`. It was found by reading, and has no script. The first fix could not see it, since the term then rises with the right kind of entry.
+
+**Fix.** The reader of a damaged log now says which entry was the first to be written after each stretch of lost writes. A term that begins with such an entry ends the replay, unless the island has one voter, whose entries are never replaced.
+Storing each term's predecessor would be exact, but the logs of 0.5.0 lack it.
+
+**Test.** `SalvageTest.lostWritesThatEndWhereATermBeginsJoinNoTwoHistories`, which failed with the old reader.
+
+**Cost.** If the lost writes held no entry, and a term begins just after them, the salvage stops there without need. It says that the log is damaged, and up to where it holds.
+
+**What it cannot see.** A table file of the log that is missing altogether leaves no trace of where its writes were.
 
 ## What the independent checks tried
 
