@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ public final class DataFolder {
   /** The name of the stamp until the first start. */
   public static final long FOUNDING_STAMP = 0;
 
+  private static final String CHECKPOINTS = "checkpoints";
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
   private final Disk disk;
@@ -50,7 +52,7 @@ public final class DataFolder {
     this.disk = disk;
     log = disk.root().resolve("log");
     nextLog = disk.root().resolve("next-log");
-    checkpoints = disk.root().resolve("checkpoints");
+    checkpoints = disk.root().resolve(CHECKPOINTS);
     scratch = disk.root().resolve("scratch");
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
@@ -182,7 +184,23 @@ public final class DataFolder {
 
   /** Oldest first. */
   public List<Path> checkpoints() {
-    return Folders.list(checkpoints).stream()
+    return checkpointsOf(disk.root());
+  }
+
+  /** The format of a folder's newest checkpoint, if that can be read. It takes no lock. */
+  public static Optional<Integer> formatOf(Path root) {
+    try {
+      return checkpointsOf(root).reversed().stream()
+          .findFirst()
+          .map(Checkpoint::read)
+          .map(Checkpoint::format);
+    } catch (MalformedException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<Path> checkpointsOf(Path root) {
+    return Folders.list(root.resolve(CHECKPOINTS)).stream()
         .filter(path -> String.valueOf(path.getFileName()).matches("\\d{19}"))
         .toList();
   }
@@ -275,9 +293,18 @@ public final class DataFolder {
     }
   }
 
-  /** The log after a position, as far as it can be read, however damaged. */
-  public LogStore remainsOfLog(long after) {
-    return new LogStore(disk.gatherRemains(log, LogStore.entryKey(after + 1), newScratch("log")));
+  /**
+   * The log after a position, as far as it can be read, however damaged.
+   *
+   * @param afterGap hears the position of each entry that was the first after lost writes
+   */
+  public LogStore remainsOfLog(long after, LongConsumer afterGap) {
+    return new LogStore(
+        disk.gatherRemains(
+            log,
+            LogStore.entryKey(after + 1),
+            newScratch("log"),
+            key -> afterGap.accept(LogStore.positionOf(key))));
   }
 
   /** The newest checkpoint, with the second copy of its manifest if its own cannot be read. */

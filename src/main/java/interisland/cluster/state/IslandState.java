@@ -72,6 +72,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private volatile View view;
   private boolean viewWanted;
+  private int format = NEWEST_FORMAT;
   private Runnable requireOwner = () -> {};
 
   public IslandState(
@@ -179,7 +180,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private static MalformedException unreadable(int format) {
     return new MalformedException(
-        "the data is in format " + format + ", and this version reads only " + NEWEST_FORMAT);
+        "the data is in format " + format + ", and this version runs only " + NEWEST_FORMAT);
   }
 
   private byte[] encode(Command<?> command) {
@@ -241,6 +242,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     subjects.forEach(StateModule::interrupted);
   }
 
+  @Override
+  public void switchTo(int later) {
+    format = later;
+  }
+
   void setBack(SetBack step) {
     subjects.forEach(subject -> subject.setBack(step));
   }
@@ -263,7 +269,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private void flush() {
     flushes.forEach(Runnable::run);
-    store.put(MARKS, Cbor.encode(new Marks(NEWEST_FORMAT, island, epoch, view.position())));
+    store.put(MARKS, Cbor.encode(new Marks(format, island, epoch, view.position())));
   }
 
   @Override
@@ -331,7 +337,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private Marks readMarks() {
     Marks marks =
         Cbor.decode(requireNonNull(store.get(MARKS), "the checkpoint's marks"), Marks.class);
-    if (marks.format() != NEWEST_FORMAT) {
+    if (marks.format() < OLDEST_FORMAT || marks.format() > NEWEST_FORMAT) {
       throw unreadable(marks.format());
     }
     if (!marks.island().equals(island)) {
@@ -346,6 +352,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   public void redone(long entry, List<Member> voters) {
     Marks marks = readMarks();
 
+    format = NEWEST_FORMAT;
     epoch = marks.epoch();
     position = entry;
     reloads.forEach(Runnable::run);
