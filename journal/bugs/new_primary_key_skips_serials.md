@@ -16,4 +16,4 @@ The periodic comparison at first had the same test. It would then have mended a 
 
 **Cost.** One more IXFR, and one more pass over both copies. A primary that gives no IXFR is asked for one three times before its copy is taken.
 
-**What is left.** Serials are merged if the primary's steps do not lead from our records to its copy, or if one of them breaks the rules that every stored zone keeps, as a CNAME beside other data does.
+**What is left.** Serials are merged if the primary's steps do not lead from our records to its copy, or if one of them breaks the rules that every stored zone keeps, as a CNAME beside other data does. `theSerialsAroundOneThatNoZoneMayHoldAreTaken` is expected to fail.

@@ -13,4 +13,7 @@ Once deltas have begun, the primary is known to have them. If they break off, or
 
 **Tests.** `EverySerialTest`: `whenTheChangesTogetherOutgrowTheHeap`, `whenAnotherCheckHoldsTheHeap`, `whenIxfrsBreakOffForAWhile`, `whenTwoIxfrsAreRefused` and `aChangeThatNeverFitsIsSkippedOnlyOnAnOrder`.
 
+The first script could never pass. It read the serials from the gateway's history, which keeps 16 MiB when no subscriber needs more, and one of these steps has 60 MB.
+The one in `checks/mended` has the same workload and verdict, and a stopped subscriber for which the history is kept.
+
 **Cost.** The rest of a large IXFR is sent again for each part. A zone whose IXFR always breaks off ages until an operator acts, where it used to go on by AXFR.

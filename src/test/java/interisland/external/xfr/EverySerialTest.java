@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import interisland.KnownBug;
 import static interisland.external.xfr.Rig.EARTH;
 import static interisland.external.xfr.Rig.records;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -182,6 +183,17 @@ class EverySerialTest {
     rig.rewind("earth.");
     assertThat(serials()).containsExactly(3);
     assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("KW29")
+  void theSerialsAroundOneThatNoZoneMayHoldAreTaken() {
+    addHosts(1, 1);
+    change(records(), records("old.earth. 60 IN CNAME new.earth."));
+    change(journal.getLast().adds(), records());
+    addHosts(1, 1);
+    rig.notifyOf("earth.");
+    assertThat(serials()).as("KW29").contains(2, 4, 5);
   }
 
   private void assertEverySerialTaken() {
