@@ -18,6 +18,12 @@ Every test that kills a gateway and then starts it, or opens its folder, ran the
 
 Looking for it showed a real gap. A lab's block of ports is marked as taken by its emulator, and the tests of stored data stop that for some seconds. A test now holds its lab's blocks itself, until it ends.
 
+This is KT4 in `KNOWN-BUGS.md`. The Unbound of `ValidatorsIT` is the one program in the tests that picks its own source ports below the kernel's range. It now avoids the labs' ports. No run has shown that it was the cause.
+
+## The history checker ran beside the unit tests
+
+This is KT7, found by reading. The checker allows 30 s of lag, and ran while the unit tests and five builds filled every core. It now runs alone, which adds about two minutes.
+
 ## `vouch` met a file that had just gone
 
 `StoredLabSwitchIT` failed once with "000009.log: no such file". This was a bug of the product. `vouch` syncs every file of the folder, and did so with the log open, while RocksDB was deleting the write-ahead file that it had just recovered.

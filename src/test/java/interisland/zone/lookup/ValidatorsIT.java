@@ -224,6 +224,8 @@ class ValidatorsIT {
             aggressive-nsec: no
             harden-below-nxdomain: no
             do-not-query-localhost: no
+            # The labs of other tests count on these ports, even while a node is down.
+            outgoing-port-avoid: 0-32767
             trust-anchor: "%s"
           forward-zone:
             name: "."
