@@ -1,10 +1,10 @@
 package interisland.external.xfr;
 
-import interisland.KnownBug;
 import static interisland.external.xfr.Rig.EARTH;
 import static interisland.external.xfr.Rig.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
