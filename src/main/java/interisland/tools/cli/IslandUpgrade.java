@@ -3,6 +3,7 @@ package interisland.tools.cli;
 import interisland.base.health.Refusal;
 import interisland.node.convert.LastRelease;
 import interisland.node.recovery.RecoveryRoutes;
+import interisland.serve.http.StatusRoutes;
 import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
 import java.io.IOException;
@@ -32,6 +33,10 @@ final class IslandUpgrade {
 
   /** Returns once the island answers on this version, and says whether there was anything to do. */
   boolean carryOut() throws IOException, InterruptedException {
+    if (client.sendsHeader(StatusRoutes.AWAITS_FORMAT)) {
+      awaitUnorderedSwitch();
+      return true;
+    }
     if (client.sendsHeader(LastRelease.HEADER)) {
       notes.accept("Converting each gateway's state on trial, at " + client.servers().getFirst());
     }
@@ -89,6 +94,24 @@ final class IslandUpgrade {
       }
       Thread.sleep(PAUSE);
     }
+    awaitStragglers();
+  }
+
+  private void awaitUnorderedSwitch() throws InterruptedException {
+    notes.accept("An island of 0.5 switches by itself once all its gateways have this package");
+    long deadline = System.nanoTime() + PATIENCE.multipliedBy(2).toNanos();
+    while (switched().isEmpty()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "the island has not switched yet. Every member must run with this package, and have room on its disk");
+      }
+      Thread.sleep(PAUSE);
+    }
+    awaitStragglers();
+  }
+
+  private void awaitStragglers() throws InterruptedException {
     long deadline = System.nanoTime() + STRAGGLERS.toNanos();
     while (switched().size() < client.servers().size() && System.nanoTime() - deadline < 0) {
       Thread.sleep(PAUSE);
@@ -96,6 +119,8 @@ final class IslandUpgrade {
   }
 
   private List<ApiClient> switched() {
-    return client.each().stream().filter(node -> node.isReadyWithout(LastRelease.HEADER)).toList();
+    return client.each().stream()
+        .filter(node -> node.isReadyWithout(LastRelease.HEADER, StatusRoutes.AWAITS_FORMAT))
+        .toList();
   }
 }

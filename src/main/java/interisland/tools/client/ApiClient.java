@@ -202,13 +202,13 @@ public final class ApiClient {
     }
   }
 
-  /** Whether the first server's {@code /healthz} answers 200, and lacks this header. */
-  public boolean isReadyWithout(String header) {
+  /** Whether the first server's {@code /healthz} answers 200, and has none of these headers. */
+  public boolean isReadyWithout(String... headers) {
     try {
       HttpURLConnection connection = open(servers.getFirst().resolve("/healthz"), PROBE_PATIENCE);
       try {
         return connection.getResponseCode() == HttpURLConnection.HTTP_OK
-            && connection.getHeaderField(header) == null;
+            && Stream.of(headers).allMatch(name -> connection.getHeaderField(name) == null);
       } finally {
         connection.disconnect();
       }
