@@ -42,6 +42,7 @@ final class FollowedZones {
   private final StateContext replica;
   private final Ledger ledger;
   private final OwnSerials serials;
+  private final LastUpdates lastUpdates;
   private final Consumer<Name> infoChanged;
 
   /** Zones that have yet to be compared whole with their primary's copy. */
@@ -72,6 +73,7 @@ final class FollowedZones {
     this.ledger = ledger;
     this.infoChanged = infoChanged;
     serials = new OwnSerials(replica, ledger);
+    lastUpdates = new LastUpdates(replica.store());
     unchecked = new MirroredTable<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
     rewound = new MirroredTable<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
     restored = new MirroredTable<>(replica.store(), restoredPrefix, Name.class, Boolean.class);
@@ -141,7 +143,7 @@ final class FollowedZones {
       }
       if (old == null) {
         serials.follow(zone, repeated);
-        new LastUpdates(replica.store()).forget(zone.apex());
+        lastUpdates.follow(zone);
       }
       boolean restated =
           old == null || source.member() == null || old.staleAfterMs() != source.staleAfterMs();
@@ -175,6 +177,7 @@ final class FollowedZones {
               .formatted(apex));
     } else if (zone != null) {
       boolean waits = serials.stopFollowing(zone);
+      lastUpdates.stopFollowing(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
     }
     settle(apex);
@@ -229,6 +232,7 @@ final class FollowedZones {
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     settle(apex);
     if (old == null) {
+      lastUpdates.forget(apex);
       serials.beginFollowing(copy, info);
     } else {
       serials.replaceFollowed(old, copy, info);

@@ -5,6 +5,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.zones.LastUpdates;
 import interisland.zone.Zone;
+import interisland.zone.file.Base;
 import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,8 +29,8 @@ record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
         orders.read(
             () ->
                 lastUpdates
-                    .serialBeforeUpdates(apex)
-                    .map(serial -> ledger.sequenceOf(apex, serial))
+                    .versionBeforeUpdates(apex)
+                    .map(version -> sequenceOf(apex, version))
                     .orElse(OptionalLong.empty()));
     if (beforeUpdates.isEmpty() && !load.deletes().isEmpty()) {
       return false;
@@ -37,6 +38,15 @@ record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
     ZoneHistory history = new ZoneHistory(orders, ledger, apex);
     return !undoesAny(
         load, history, beforeUpdates.orElseGet(history::oldest), held.head().sequence());
+  }
+
+  /** Empty unless the history has this very version. */
+  private OptionalLong sequenceOf(Name apex, Base version) {
+    return ledger.sequenceOf(apex, version.serial()).stream()
+        .filter(sequence -> sequence >= ledger.oldestSequence(apex))
+        .filter(
+            sequence -> version.equals(Base.of(version.serial(), ledger.headAt(apex, sequence))))
+        .findFirst();
   }
 
   private static boolean undoesAny(Delta load, ZoneHistory history, long from, long to) {

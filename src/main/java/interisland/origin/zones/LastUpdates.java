@@ -48,11 +48,11 @@ public final class LastUpdates {
         : Provenance.ofUpdate(present);
   }
 
-  /** The serial after which all of the zone's updates came, if that is known. */
-  public Optional<Integer> serialBeforeUpdates(Name apex) {
+  /** The version after which all of the zone's updates came, if that is known. */
+  public Optional<Base> versionBeforeUpdates(Name apex) {
     return Optional.ofNullable(lastLoad(apex))
         .filter(loaded -> loaded.lastUpdate() == null)
-        .map(loaded -> loaded.version().serial());
+        .map(Provenance::version);
   }
 
   /** Notes that a file with this base made the version that has this SOA and head. */
@@ -96,7 +96,23 @@ public final class LastUpdates {
     }
   }
 
-  /** The zone is gone, or follows a primary. */
+  /** The zone begins to follow a primary, whose changes count as updates. It keeps its setting. */
+  public void follow(Zone zone) {
+    if (refusesUpdates(zone.apex())) {
+      store.put(key(OwnZones.LOADED, zone.apex()), Cbor.encode(of(zone)));
+      store.put(key(OwnZones.NO_UPDATES, zone.apex()), new byte[0]);
+    } else {
+      forget(zone.apex());
+    }
+  }
+
+  public void stopFollowing(Zone zone) {
+    if (refusesUpdates(zone.apex())) {
+      refuseUpdates(zone.apex(), of(zone));
+    }
+  }
+
+  /** The zone is gone. */
   public void forget(Name apex) {
     store.delete(key(OwnZones.LOADED, apex));
     store.delete(key(OwnZones.NO_UPDATES, apex));

@@ -24,7 +24,11 @@ public record Base(int serial, long chain) {
   private static final Pattern TEXT = Pattern.compile("(\\d{1,10})-(\\p{XDigit}{16})");
 
   public static Base of(Rr soa, Head head) {
-    return new Base(Serials.of(soa), ByteBuffer.wrap(head.chain()).getLong());
+    return of(Serials.of(soa), head);
+  }
+
+  public static Base of(int serial, Head head) {
+    return new Base(serial, ByteBuffer.wrap(head.chain()).getLong());
   }
 
   /** What an export of this version says that it has seen. */

@@ -10,6 +10,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.PackedPart;
@@ -248,6 +249,22 @@ class FollowingTest {
     rig.notifyOf("earth.");
     assertThat(at("a.earth.")).isEmpty();
     assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aZoneStillRefusesUpdatesAfterFollowingAndGuardsOnlyWhatItCopied() {
+    begin(1);
+    rig.order(new UpstreamCommand.Unfollow(EARTH, false));
+    LastUpdates files = new LastUpdates(rig.replica.state.store());
+    rig.replica.entry(() -> files.added(rig.earth(), null));
+    rig.order(new OwnZoneCommand.SetUpdates(EARTH, false));
+
+    for (int serial : new int[] {1, 2}) {
+      begin(serial);
+      rig.order(new UpstreamCommand.Unfollow(EARTH, false));
+      assertThat(files.refusesUpdates(EARTH)).isTrue();
+      assertThat(files.of(rig.earth()).lastUpdate() != null).isEqualTo(serial == 2);
+    }
   }
 
   @Test
