@@ -10,6 +10,8 @@ Tests showed the same after a restore, after `primary-behind`, and for a member 
 **Fix.** Every AXFR of a zone that is here is followed by an IXFR up to the copy's serial. Another key may select another view, whose steps would put records together that no view ever had.
 So the steps are committed only if they end at the copy. `Goal` tells that from a sum of hashes, while the IXFR streams by. The zone stays marked, and unconfirmed, until the comparison that follows.
 
+The sum at first counted TTLs and case, so [a respelt service](respelt_service_skips_serials.md) merged serials. Now it leaves them out, and the last step is taken from the copy, which sets them right.
+
 The periodic comparison at first had the same test. It would then have mended a difference in silence, by merging serials, where the manual promises `primary-behind`. So it takes its steps unchecked, as any IXFR does.
 
 **Tests.** `EverySerialTest`: `atANewAddress`, `afterARestoreOrASwitch`, `afterThePrimaryWasBehind` and `underANewLabelOrInAnotherCatalog`. `butTheStepsOfAnotherViewAreNotPutOnOurRecords` guards the other side.

@@ -27,7 +27,9 @@ record Advances(Source source, long beganAt) {
    * @param current whether the last delta makes the zone equal to the primary's
    */
   List<UpstreamCommand> commands(
-      int from, List<Delta> deltas, boolean current, @Nullable Zone ours) {
+      int from, List<Delta> theirs, boolean current, @Nullable Zone ours) {
+    List<Delta> deltas =
+        ours == null ? theirs : theirs.stream().map(new HeldSpellings(ours)::respell).toList();
     List<UpstreamCommand> commands = new ArrayList<>();
     Weigher weigher = new Weigher();
     long[] weights = deltas.stream().mapToLong(delta -> weigh(delta, weigher, ours)).toArray();

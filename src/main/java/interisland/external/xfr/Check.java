@@ -67,10 +67,10 @@ final class Check {
     }
   }
 
-  /** What came of one IXFR towards a copy. */
+  /** How many of the steps that the primary has towards a copy one IXFR took. */
   private enum Steps {
-    TAKEN,
-    NONE,
+    SOME,
+    ALL,
     FAILED
   }
 
@@ -201,7 +201,7 @@ final class Check {
                 return soas.ask(source.primary(), held)
                     .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
               }
-              return steps == Steps.TAKEN ? catchUp(theirs, checked, true) : completedFuture(false);
+              return steps == Steps.SOME ? catchUp(theirs, checked, true) : completedFuture(false);
             },
             replica.loop());
   }
@@ -211,16 +211,18 @@ final class Check {
    */
   private CompletableFuture<Steps> stepTowards(Zone ours, Goal goal) {
     return changesAfter(requireNonNull(ours.soa()), goal)
-        .thenApplyAsync(
-            result ->
-                result instanceof FirstDeltas some
-                    ? advances.commands(serial(ours), some.deltas(), false, ours)
-                    : List.<UpstreamCommand>of(),
-            replica.background())
         .thenCompose(
-            commands ->
-                proposeInTurn(commands)
-                    .thenApply(_ -> commands.isEmpty() ? Steps.NONE : Steps.TAKEN));
+            result ->
+                switch (result) {
+                  case Deltas all -> step(ours, all.deltas()).thenApply(_ -> Steps.ALL);
+                  case FirstDeltas some -> step(ours, some.deltas()).thenApply(_ -> Steps.SOME);
+                  default -> completedFuture(Steps.ALL);
+                });
+  }
+
+  private CompletableFuture<Boolean> step(Zone ours, List<Delta> deltas) {
+    return inBackground(() -> advances.commands(serial(ours), deltas, false, ours))
+        .thenCompose(this::proposeInTurn);
   }
 
   /** Whether the check ends with this failure of an IXFR, and does not turn to the whole copy. */

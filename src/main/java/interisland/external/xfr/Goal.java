@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class Goal {
   final Rr soa;
-  private final boolean checked;
+  final boolean checked;
 
   /** The sum of the copy's hashes, less the sum of ours. */
   private final long gain;
@@ -30,13 +30,16 @@ final class Goal {
 
   long hash(Rr record) {
     ByteWriter bytes = new ByteWriter();
-    record.write(bytes);
+    record.essence().write(bytes);
     return ByteBuffer.wrap(Sha256.of(bytes.toBytes())).getLong();
   }
 
-  /** Takes the SOA that some deltas end at, and their additions' hashes less their deletions'. */
-  boolean isMet(Rr reached, long gained) {
-    return !checked || (gained == gain && reached.equals(soa));
+  /**
+   * Takes the hashes of some deltas' additions, less their deletions'. They leave out TTLs and
+   * case, as a sound IXFR may.
+   */
+  boolean isMet(long gained) {
+    return !checked || gained == gain;
   }
 
   private long sumWhereDifferent(Zone zone, Zone other) {

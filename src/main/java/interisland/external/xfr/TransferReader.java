@@ -50,7 +50,7 @@ final class TransferReader {
   /** Deltas that lead on, without a hole, from the serial that was asked from. */
   record Deltas(List<Delta> deltas) implements Result {}
 
-  /** Those of them that fit the heap, up to any goal. There are none if they miss that goal. */
+  /** Those of them that fit the heap. */
   record FirstDeltas(List<Delta> deltas) implements Result {}
 
   private final Name apex;
@@ -71,6 +71,7 @@ final class TransferReader {
   /** Whether deltas are still kept. The rest are read only to see that the transfer is sound. */
   private boolean keeping = true;
 
+  private boolean cutShort;
   private long keptBytes;
   private @Nullable Goal goal;
   private long gained;
@@ -87,7 +88,10 @@ final class TransferReader {
     this.from = from;
   }
 
-  /** Keeps only the deltas up to a goal, if there is one. Call it before reading. */
+  /**
+   * Keeps only the deltas up to a goal, if there is one, and none if they miss it. The last delta
+   * to a checked goal is left out, since the copy makes that step exactly. Call it before reading.
+   */
   TransferReader towards(@Nullable Goal end) {
     goal = end;
     return this;
@@ -203,21 +207,22 @@ final class TransferReader {
       adding = null;
       edits = new ArrayList<>();
       hold(soa);
-    } else if (goal != null) {
-      result = new FirstDeltas(goalMet ? deltas : List.of());
+    } else if (goal != null && !goalMet) {
+      result = new Deltas(List.of());
     } else {
-      result = keeping ? new Deltas(deltas) : new FirstDeltas(deltas);
+      result = cutShort ? new FirstDeltas(deltas) : new Deltas(deltas);
     }
   }
 
   /** Returns the delta's serial. */
   private int end(Delta delta) {
-    if (keeping) {
+    Goal reached = goal != null && delta.serial() == Serials.of(goal.soa) ? goal : null;
+    if (keeping && (reached == null || !reached.checked)) {
       deltas.add(delta);
       keptBytes = heap.bytes();
     }
-    if (goal != null && delta.serial() == Serials.of(goal.soa)) {
-      goalMet = goal.isMet(delta.soa(), gained);
+    if (reached != null) {
+      goalMet = reached.isMet(gained);
       keeping = false;
     }
     return delta.serial();
@@ -225,6 +230,7 @@ final class TransferReader {
 
   private void hold(Rr record) {
     if (keeping && !fits(record)) {
+      cutShort = true;
       keeping = false;
       requireNonNull(edits).clear();
       if (adding != null) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +127,42 @@ class EverySerialTest {
     rig.notifyOf("earth.");
     assertEverySerialTaken();
     assertThat(rig.dialer.count(Type.IXFR)).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenServicesWereRespeltWithoutAWordInTheJournal(boolean comparedWhole) {
+    change(records(), services("lab", "hall"));
+    rig.notifyOf("earth.");
+    change(records(), services("desk"));
+    zone.removeAll(services("lab", "hall", "desk"));
+    zone.addAll(services("Lab", comparedWhole ? "Hall" : "hall", "Desk"));
+    change(services("Lab", "Desk"), records());
+    addHosts(2, 1);
+    if (comparedWhole) {
+      readdress();
+    }
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+  }
+
+  private static List<Rr> services(String... instances) {
+    return records(
+        Stream.of(instances)
+            .map("_ipp._tcp.earth. 60 IN PTR %s._ipp._tcp.earth."::formatted)
+            .toArray());
+  }
+
+  @Test
+  void whenOneConnectionGetsNoReply() {
+    addHosts(3, 1);
+    rig.dialer.script =
+        request ->
+            request.getQuestion().getType() == Type.IXFR && rig.dialer.count(Type.IXFR) == 1
+                ? List.of()
+                : answer(request);
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
   }
 
   @Test
