@@ -535,8 +535,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [origin, removed, replaced, intact, zones]
+                required: [origin, removed, replaced, intact, zones, listed]
                 properties:
+                  listed: {type: string, description: "A hash of the offer and of its whole loss, to give with the order."}
                   origin: {type: string}
                   removed: {type: integer}
                   replaced: {type: integer}
@@ -560,6 +561,54 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: island, in: query, required: true, schema: {type: string}, description: "The origin."}
+        - {name: listed, in: query, schema: {type: string}, description: "The `listed` of the loss that you accept. If the offer or the loss has changed since, the reply is 409. Without it, any loss is accepted."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/discarded:
+    get:
+      summary: List the replicas that adoptions have replaced
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: "The replicas, oldest first."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [discarded]
+                properties:
+                  discarded:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        origin: {type: string}
+                        zone: {type: string}
+                        serial: {type: integer}
+                        names: {type: integer}
+                        whole: {type: boolean}
+                        kept_at: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/discarded/export:
+    get:
+      summary: Get a discarded replica as a zone file. A partial one has no SOA
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}, description: "From the list."}
+      responses:
+        "200": {description: "Done.", content: {text/dns: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/discarded/remove:
+    post:
+      summary: Delete a discarded replica for good
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}, description: "From the list."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -5,6 +5,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
+import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
@@ -35,7 +36,8 @@ public final class FeedRoutes implements RouteGroup {
     router.post("/v1/admin/publish", this::publish, "patterns", "suffix");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.get("/v1/admin/adopt", this::adoptionLoss, "island");
-    router.post("/v1/admin/adopt", call -> aboutIsland(call, FeedCommand.Adopt::new), "island");
+    router.post("/v1/admin/adopt", this::adopt, "island", "listed");
+    new DiscardRoutes(orders, new Discards(island.state())).addTo(router);
     router.post(
         "/v1/admin/serve-stale", call -> aboutIsland(call, FeedCommand.ServeStale::new), "island");
     router.post("/v1/admin/refill", this::refill, "zone", "retry");
@@ -56,6 +58,11 @@ public final class FeedRoutes implements RouteGroup {
   private void aboutIsland(Call call, Function<String, FeedCommand> command) throws IOException {
     call.grant().require(Right.ADMIN);
     call.json(200, Map.of("changed", orders.give(command.apply(call.required("island")))));
+  }
+
+  private void adopt(Call call) throws IOException {
+    aboutIsland(
+        call, origin -> new FeedCommand.Adopt(origin, call.parameter("listed").orElse(null)));
   }
 
   private void adoptionLoss(Call call) throws IOException {

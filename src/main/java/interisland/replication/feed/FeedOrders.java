@@ -96,18 +96,13 @@ final class FeedOrders {
     }
   }
 
-  /** Refuses unless the feed has something to adopt. */
-  static Feed adoptable(@Nullable Feed feed, String origin) {
-    if (feed == null || (!feed.offer.exists() && !feed.isForked())) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "no new epoch or forked history of " + origin + " has been seen here");
+  void adopt(String origin, @Nullable String listed) {
+    Adoption adoption = new Adoption(context, registry.get().find(origin), origin);
+    if (listed != null) {
+      adoption.requireAsListed(listed);
     }
-    return feed;
-  }
-
-  void adopt(String origin) {
-    Feed feed = adoptable(registry.get().find(origin), origin);
+    adoption.keepReplicas();
+    Feed feed = registry.get().follow(origin);
     boolean news = feed.offer.adopt();
     for (Name apex : List.copyOf(feed.forks.apexes())) {
       replicas.adopt(feed, apex);

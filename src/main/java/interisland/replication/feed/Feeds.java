@@ -16,6 +16,7 @@ import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.model.Carryover;
+import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.model.FeedListener;
@@ -498,7 +499,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** What adopting the origin would lose here. It changes nothing. */
   public AdoptionLoss adoptionLoss(String origin) {
-    return AdoptionLoss.of(context, FeedOrders.adoptable(registry().feeds.get(origin), origin));
+    return new Adoption(context, registry().feeds.get(origin), origin).loss();
   }
 
   /** Who has confirmed a serial. Only the zone's origin knows of every island. */
@@ -550,8 +551,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         return hiding.open(suffixes);
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
-      case FeedCommand.Adopt(String origin) -> {
-        orders.adopt(origin);
+      case FeedCommand.RemoveDiscard(String id) -> {
+        return new Discards(context.replica()).remove(id);
+      }
+      case FeedCommand.Adopt(String origin, var listed) -> {
+        orders.adopt(origin, listed);
         listeners.forEach(listener -> listener.adopted(origin));
       }
       case FeedCommand.Retry retry -> orders.retry(retry.apex());

@@ -1,8 +1,10 @@
 package interisland.tools.cli;
 
 import interisland.base.health.Refusal;
+import interisland.tools.client.ApiException;
 import java.io.Console;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,6 +17,8 @@ import tools.jackson.databind.JsonNode;
     description =
         "Say what would be lost, and take the new history of a restored or rebuilt island. At a terminal it asks first. Elsewhere it loses nothing without --accept-loss.")
 final class AdoptCommand extends Order {
+  private static final int MAX_LISTS = 5;
+
   @Parameters(paramLabel = "ORIGIN", description = "The island that the alarm names.")
   private String origin = "";
 
@@ -30,6 +34,22 @@ final class AdoptCommand extends Order {
     if (dryRun) {
       return loss;
     }
+    for (int attempt = 1; ; attempt++) {
+      requireConsent(loss);
+      String listed = loss.path("listed").asString();
+      try {
+        return post("adopt", "island", origin, "listed", listed);
+      } catch (ApiException refusal) {
+        if (refusal.status() != HttpURLConnection.HTTP_CONFLICT || attempt == MAX_LISTS) {
+          throw refusal;
+        }
+        output.note("Nothing was adopted, because that list is out of date.");
+        loss = get("adopt", "island", origin);
+      }
+    }
+  }
+
+  private void requireConsent(JsonNode loss) {
     output.note(describeLoss(loss));
     Console terminal = acceptLoss ? null : System.console();
     if (terminal != null && terminal.isTerminal()) {
@@ -42,7 +62,6 @@ final class AdoptCommand extends Order {
           Refusal.Reason.CONFLICT,
           "nothing was adopted, because changes may be lost: save them, and add --accept-loss");
     }
-    return post("adopt", "island", origin);
   }
 
   @Override
@@ -61,7 +80,7 @@ final class AdoptCommand extends Order {
     return """
         Adopting the history of %s removes %s zone(s) here, and can undo changes in %s. %s lose nothing.
         %s
-        `interisland zone export ZONE` saves a whole zone first, and `interisland history ZONE --after SERIAL` lists its changes."""
+        `interisland history ZONE --after SERIAL` lists a whole zone's changes. Adopting keeps a copy of each of these zones, which `interisland discarded list` shows."""
         .formatted(
             origin,
             loss.path("removed"),

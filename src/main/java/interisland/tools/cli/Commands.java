@@ -40,6 +40,7 @@ final class Commands {
           FeedCommands.Trace.class,
           FeedCommands.Refill.class,
           AdoptCommand.class,
+          DiscardedCommands.class,
           FeedCommands.ServeStale.class,
           ZoneCommands.Rewind.class,
           FeedCommands.Dismiss.class,

@@ -9,10 +9,14 @@ import interisland.node.config.NodeConfig;
 import interisland.node.config.OwnNode;
 import interisland.node.convert.LastRelease;
 import interisland.node.site.Site;
+import interisland.serve.http.Call;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Endpoints;
 import interisland.tools.lab.Lab;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -202,5 +206,13 @@ final class Target {
       throw invalid(String.valueOf(e.getMessage()));
     }
     throw invalid(text + " is not a URL such as http://127.0.0.1:8053");
+  }
+
+  /** Copies the reply to a call with the admin right to standard output. */
+  void print(String path) throws IOException {
+    try (InputStream in = authorized().download(path, Call.PATIENCE)) {
+      // Unlike System.out, this reports a full disk.
+      in.transferTo(new FileOutputStream(FileDescriptor.out));
+    }
   }
 }

@@ -5,17 +5,13 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 
 import interisland.dns.Name;
 import interisland.node.admin.ZoneUpload;
-import interisland.serve.http.Call;
 import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
 import interisland.zone.file.Base;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneMarks;
 import interisland.zone.file.ZoneText;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -237,11 +233,7 @@ final class ZoneCommands {
 
     @Override
     public Integer call() throws IOException {
-      String path = Order.path("/v1/admin/zones/export", "zone", zone);
-      try (InputStream in = target.authorized().download(path, Call.PATIENCE)) {
-        // Unlike System.out, this reports a full disk.
-        in.transferTo(new FileOutputStream(FileDescriptor.out));
-      }
+      target.print(Order.path("/v1/admin/zones/export", "zone", zone));
       return 0;
     }
   }

@@ -94,7 +94,29 @@ class RestoreIT {
       drill.add("earth-1", "later.earth.");
       drill.await("tharsis-1", "later.earth.", "ok");
       eventually(() -> assertThat(drill.alarms("tharsis-1")).isEqualTo("[]"));
+      loadDiscardedZoneAtEarth(drill);
+      drill.await("tharsis-1", "lost.earth.", "ok");
     }
+  }
+
+  private static void loadDiscardedZoneAtEarth(Drill drill) throws Exception {
+    RunningLab lab = drill.lab();
+    String id =
+        lab.command("discarded", "list", "--island=tharsis")
+            .ok()
+            .lines()
+            .filter(line -> line.contains(" earth. "))
+            .findFirst()
+            .orElseThrow()
+            .split(" ", 2)[0];
+    Path file =
+        Files.writeString(
+            drill.file("discarded.zone"),
+            lab.command("discarded", "export", id, "--island=tharsis").ok());
+    lab.command("zone", "load", file.toString(), "--force", "--island=earth").ok();
+    lab.command("discarded", "remove", id, "--island=tharsis").ok();
+    assertThat(lab.command("discarded", "export", id, "--island=tharsis").err())
+        .contains("no discarded replica");
   }
 
   @Test

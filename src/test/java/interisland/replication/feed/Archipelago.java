@@ -26,6 +26,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.suffixes.Resume;
+import interisland.replication.feed.model.Discards;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -51,6 +52,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One-node islands with real ledgers and zone tables, joined by a post in memory. */
@@ -201,7 +203,7 @@ public final class Archipelago {
     return builder.finish();
   }
 
-  private static Set<Rr> records(Zone zone) {
+  static Set<Rr> records(Zone zone) {
     Set<Rr> records = new HashSet<>(Set.of(zone.soa()));
     zone.names().forEach(name -> records.addAll(zone.at(name)));
     return records;
@@ -277,6 +279,19 @@ public final class Archipelago {
               watcher.accept(replica.state.zones().snapshot());
             }
           });
+    }
+
+    /** The records of all the discarded replicas of a zone. */
+    List<Rr> discarded(String apex) {
+      Discards discards = new Discards(replica.state);
+      return discards.all().stream()
+          .filter(each -> each.zone().equals(Name.of(apex)))
+          .flatMap(
+              each ->
+                  IntStream.range(0, each.parts())
+                      .mapToObj(index -> discards.part(each.id(), index)))
+          .flatMap(List::stream)
+          .toList();
     }
 
     long ageMs(String apex) {

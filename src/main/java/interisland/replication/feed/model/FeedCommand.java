@@ -37,8 +37,20 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}
 
-  /** Takes an origin's new epoch, or its side of a forked history, in place of what is held. */
-  record Adopt(String origin) implements FeedCommand {}
+  /**
+   * Takes an origin's new epoch, or its side of a forked history, in place of what is held. Each
+   * replica that may lose anything goes to the {@link Discards}.
+   *
+   * @param listed the hash of the loss that the operator was shown, or null to accept any
+   */
+  record Adopt(String origin, @Nullable String listed) implements FeedCommand {
+    public Adopt(String origin) {
+      this(origin, null);
+    }
+  }
+
+  /** Deletes one of the {@link Discards}. */
+  record RemoveDiscard(String id) implements FeedCommand {}
 
   /** Has a fresh full copy of a zone sent. The zone is served meanwhile. */
   record Refill(Name apex) implements FeedCommand {}

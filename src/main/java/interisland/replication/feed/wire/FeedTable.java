@@ -31,6 +31,8 @@ public enum FeedTable {
   UNSTAMPED_VERSIONS(51),
   DEEDS(70),
   LISTED_DEEDS(71),
+  DISCARDS(80),
+  DISCARDED_RECORDS(Keyspace.FILED + 20),
   LESSONS(Keyspace.FILED + 12);
 
   private final int code;
