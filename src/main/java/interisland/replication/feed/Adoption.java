@@ -35,7 +35,8 @@ final class Adoption {
 
   /** Refuses unless the feed has something to adopt. */
   Adoption(Context context, @Nullable Feed feed, String origin) {
-    if (feed == null || (!feed.offer.exists() && !feed.isForked())) {
+    if (feed == null
+        || (!feed.offer.exists() && !feed.isForked() && feed.replacedNames.forked().isEmpty())) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no new epoch or forked history of " + origin + " has been seen here");

@@ -103,6 +103,8 @@ final class FeedOrders {
     }
     adoption.keepReplicas();
     Feed feed = registry.get().follow(origin);
+    feed.replacedNames.clearForks();
+    var _ = feed.replacedNames.settle(version -> feed.forks.hasNumber(version.id()));
     boolean news = feed.offer.adopt();
     for (Name apex : List.copyOf(feed.forks.apexes())) {
       replicas.adopt(feed, apex);

@@ -37,6 +37,7 @@ import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FeedReceiver;
+import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.replication.feed.subscribe.ForgottenZones;
 import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
@@ -628,6 +629,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Doubts(context, registry(), replicas).ask(feed);
+      new FetchedHeads(context, replicas).ask(feed);
       new Remnants(context, replicas).review(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {

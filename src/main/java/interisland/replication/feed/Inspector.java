@@ -233,6 +233,15 @@ final class Inspector {
                     : ", but those that the origin has hidden or removed can only be exported")
                 + ". To take the origin's, "
                 + adopt);
+      } else if (!feed.replacedNames.forked().isEmpty()) {
+        now.put(
+            new Key(AlarmKind.FORKED_HISTORY, feed.origin),
+            ("full copies have replaced the fetched names of %d zone(s), among them %s, which had changes that %s has lost."
+                    + " `interisland discarded list` shows what is kept of them. To end this alarm, run `interisland adopt %3$s`")
+                .formatted(
+                    feed.replacedNames.forked().size(),
+                    feed.replacedNames.forked().iterator().next(),
+                    feed.origin));
       } else if (feed.session.rejection() != null) {
         now.put(
             new Key(AlarmKind.FEED_REJECTED, feed.origin),

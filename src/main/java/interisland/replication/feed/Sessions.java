@@ -161,6 +161,12 @@ final class Sessions implements Transport.Reader {
           new FetchedHeads(context, replicas).diverged(feed, from, answer);
         }
       }
+      case Control.Compared answer -> {
+        Feed feed = registry.get().find(from);
+        if (feed != null) {
+          new FetchedHeads(context, replicas).compared(feed, answer);
+        }
+      }
       case Control.Steer steer ->
           withSubscriber(
               from, control, (feed, subscriber) -> serving.steer(feed, subscriber, steer));
@@ -263,6 +269,7 @@ final class Sessions implements Transport.Reader {
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
+      registry.get().tenures.endAllWaitsForPapers();
       context.directory().restored();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);

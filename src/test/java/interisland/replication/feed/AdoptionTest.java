@@ -80,7 +80,9 @@ class AdoptionTest {
     earth.add("big.earth", 20_000);
     sea.awaitEqual("big.earth", earth, luna);
     Zone held = luna.zone("big.earth");
-    Island rebuilt = sea.found("earth"); sea.run(900_000);
+    Island rebuilt = sea.found("earth");
+    rebuilt.restore();
+    sea.run(900_000);
 
     luna.order(new FeedCommand.Adopt("earth"));
     sea.awaitEqual("earth", rebuilt, luna);

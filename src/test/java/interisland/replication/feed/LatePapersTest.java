@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Ledger;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A zone's file is compared with its deed's papers, however late those come. */
@@ -88,6 +92,96 @@ class LatePapersTest {
     deliverThePapers();
 
     requireMoved(luna);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEarlyExportIsWithheldThoughTheIslandWasRestored(Restore when) {
+    Island luna = addAroundARestore(early, when);
+
+    deliverThePapers();
+    earth.order(new FeedCommand.Release(APEX));
+    sea.run(70_000);
+
+    assertThat(luna.suffixes.outdatedZones()).containsExactly(APEX);
+    assertThat(earth.suffixes.outdatedZones()).as("the update's only copy").containsExactly(APEX);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theRightExportEndsTheMoveThoughARestoreRaisedItsSerial(Restore when) {
+    Island luna = addAroundARestore(earth.zone(FARM), when);
+    luna.edit(FARM);
+
+    deliverThePapers();
+
+    assertThat(luna.suffixes.outdatedZones()).isEmpty();
+    assertThat(earth.suffixes.outdatedZones()).isEmpty();
+  }
+
+  enum Restore {
+    BEFORE_THE_DEED,
+    BEFORE_THE_FILE,
+    AFTER_THE_FILE,
+    AFTER_FORMING_WITH_THE_FILE
+  }
+
+  private Island addAroundARestore(Zone file, Restore when) {
+    Island luna;
+    if (when == Restore.BEFORE_THE_DEED) {
+      luna = sea.found("luna");
+      restore(luna);
+      signWhileLunaIsCutOff();
+      luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    } else {
+      luna =
+          when == Restore.AFTER_FORMING_WITH_THE_FILE
+              ? formLunaWith(file)
+              : formLunaWithoutThePapers();
+      if (when == Restore.AFTER_THE_FILE) {
+        addAndOpen(luna, file, false);
+      }
+      restore(luna);
+    }
+    if (luna.zone(FARM) == null) {
+      addAndOpen(luna, leapt(file).built(), false);
+    }
+    return luna;
+  }
+
+  private Island formLunaWith(Zone file) {
+    signWhileLunaIsCutOff();
+    sea.federation = earth.directory.federation();
+    Island luna = sea.new Island("luna");
+    luna.replica.entry(
+        () -> {
+          luna.install(file);
+          luna.feeds.found(List.of());
+        });
+    return luna;
+  }
+
+  /** A restore that keeps the records of the moved zone, and raises its serial. */
+  private void restore(Island island) {
+    var state = island.replica.state;
+    Zone zone = island.zone(FARM);
+    state.found(state.epoch() + 1, sea.now());
+    island.replica.entry(
+        () -> {
+          island.feeds.restoring();
+          island.suffixes.pause();
+          if (zone != null) {
+            Ledger.Copy copy = leapt(zone);
+            island.ledger.install(
+                copy, zone.info(), new Head(state.epoch(), 0, new byte[0], copy.digest()));
+          }
+          island.feeds.restored();
+        });
+    island.order(Resume.ALL);
+  }
+
+  private static Ledger.Copy leapt(Zone zone) {
+    return Ledger.Copy.of(zone).withSerial(1000);
   }
 
   private void requireMoved(Island luna) {

@@ -9,6 +9,7 @@ import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
+import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
@@ -187,11 +188,68 @@ class WholeForOthersTest {
     assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
+  @Test
+  void namesThatAHubsCopyReplacesAreKeptAndRaiseTheAlarmOnceTheOriginAnswers(@TempDir Path folder) {
+    fetchAtCeres();
+    Runnable rollBack = earth.copyMemory(folder);
+    sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;
+    earth.edit("earth");
+    sea.run(70_000);
+    Zone lost = ceres.zone("earth");
+    var _ = holdReplies();
+    rollBack.run();
+    copyFromTheHubWhileTheOriginIsSilent();
+
+    hearTheOriginAgain();
+
+    assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+    ceres.order(new FeedCommand.Adopt("earth"));
+    earth.edit("earth");
+    sea.run(70_000);
+    sea.awaitEqual("earth", earth, ceres);
+    assertThat(ceres.alarms()).isEmpty();
+    assertThat(ceres.discarded("earth"))
+        .contains(lost.soa())
+        .containsAll(lost.verdict(HELD.getFirst()).records());
+  }
+
+  @Test
+  void theyAreDroppedOnceTheOriginHasConfirmedThem() {
+    fetchAtCeres();
+    var _ = holdReplies();
+    copyFromTheHubWhileTheOriginIsSilent();
+    assertThat(ceres.discarded("earth")).isNotEmpty();
+
+    hearTheOriginAgain();
+
+    assertThat(ceres.discarded("earth")).isEmpty();
+    assertThat(ceres.alarms()).isEmpty();
+  }
+
+  private void fetchAtCeres() {
+    Partials partialsOfCeres = ceres.addPartials();
+    ceres.replica.entry(() -> HELD.forEach(name -> partialsOfCeres.want(name, Type.A, false)));
+    sea.run(70_000);
+  }
+
+  private void copyFromTheHubWhileTheOriginIsSilent() {
+    earth.edit("earth", 2, 1, 4);
+    hub.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth", earth, hub);
+    sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("ceres");
+    // The hub's history now begins after the version that Ceres has fetched.
+    subscribe();
+    ceres.restart();
+  }
+
+  private void hearTheOriginAgain() {
+    sea.network.lost = _ -> false;
+    sea.run(3_700_000);
+  }
+
   /** Gives the head that Ceres had fetched before Earth went back. */
   private Head subscribeBehindTheHub(boolean hubHeldIt, boolean originSilent, Path folder) {
-    Partials behind = ceres.addPartials();
-    ceres.replica.entry(() -> HELD.forEach(name -> behind.want(name, Type.A, false)));
-    sea.run(70_000);
+    fetchAtCeres();
     // With the origin silent, only its stamps can show the fork, and they need a new run.
     Runnable rollBack = originSilent ? earth.copyDisk(folder) : earth.copyMemory(folder);
     sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;

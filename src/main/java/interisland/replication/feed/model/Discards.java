@@ -52,11 +52,13 @@ public record Discards(StateContext replica) {
       long keptAt,
       int parts) {}
 
-  /** Keeps a replica that has an SOA. It reads every name. Only while a command is applied. */
-  public void keep(Zone zone) {
+  /**
+   * Keeps a replica that has an SOA, and returns its ID. It reads every name. Only in a command.
+   */
+  public String keep(Zone zone) {
     String id = idOf(zone);
     if (replica.store().get(key(id)) != null) {
-      return;
+      return id;
     }
     int parts = encode(zone, (part, index) -> replica.store().put(partKey(id, index), part));
     long serial = Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa())));
@@ -71,6 +73,7 @@ public record Discards(StateContext replica) {
             replica.time(),
             parts);
     replica.store().put(key(id), Cbor.encode(discard));
+    return id;
   }
 
   /** The oldest come first. */

@@ -21,6 +21,7 @@ import interisland.replication.feed.state.OwnList;
 import interisland.replication.feed.state.Recovery;
 import interisland.replication.feed.state.Refills;
 import interisland.replication.feed.state.RemnantList;
+import interisland.replication.feed.state.ReplacedNames;
 import interisland.replication.feed.state.UpstreamSession;
 import interisland.replication.feed.state.Wants;
 import interisland.replication.feed.wire.Catalog;
@@ -65,6 +66,7 @@ public final class Feed {
   public final FormerSessions formerSessions;
   public final Forks forks;
   public final Inquiries inquiries;
+  public final ReplacedNames replacedNames;
   public final Refills refills;
   public final Failures failures;
   public final EpochOffer offer;
@@ -116,6 +118,7 @@ public final class Feed {
     formerSessions = new FormerSessions(row);
     forks = new Forks(row);
     inquiries = new Inquiries(row);
+    replacedNames = new ReplacedNames(row);
     refills = new Refills(row);
     failures = new Failures(row);
     offer = new EpochOffer(row);

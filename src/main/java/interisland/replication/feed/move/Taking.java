@@ -59,6 +59,9 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         tenures.endWaitForPapers(suffix);
       }
     }
+    if (founding && context.suffixes().wasRestored()) {
+      tenures.endAllWaitsForPapers();
+    }
     return true;
   }
 
@@ -96,9 +99,9 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     boolean gained = old == null || !deed.continues(old);
     if (papers != null) {
       // An island that was formed from an export has had the deed without knowing what it promised.
-      boolean unchecked = !gained && !suffixes.wasRestored() && tenures.awaitsPapers(suffix);
+      boolean unchecked = !gained && tenures.awaitsPapers(suffix);
       boolean open = inherit(suffix, papers, gained);
-      if (gained || (unchecked && suffixes.awaitsPublish(suffix))) {
+      if (gained || (unchecked && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix))) {
         suffixes.arrived(suffix, !open);
       }
       papers.apexes().stream()
@@ -107,7 +110,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       tenures.endWaitForPapers(suffix);
     } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
       suffixes.arrived(suffix, true);
-      if (!deed.giver().equals(Deed.NOBODY) && !suffixes.wasRestored()) {
+      if (!deed.giver().equals(Deed.NOBODY)) {
         tenures.awaitPapers(suffix);
       }
       if (old != null && !deed.giver().equals(Deed.NOBODY)) {
@@ -151,7 +154,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     if (zone != null
         && own
         && promise != null
-        && (promise.matches(zone.head().digest()) || registry.tenures.wasAddedAs(name, promise))
+        && (promise.matches(zone.head().digest())
+            || registry.tenures.wasAddedAs(zone, promise, apex.ceiling()))
         && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);

@@ -1,16 +1,23 @@
 package interisland.replication.feed.registry;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +58,10 @@ public final class Tenures {
 
     /** The first digests of the zones that were added under those suffixes. */
     SortedMap<Name, byte[]> addedAs = new TreeMap<>();
+
+    /** The SOA that each of them began with. A zone that was added under 0.5.0 has none. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Name, byte[]> addedSoas = new TreeMap<>();
 
     /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
     public long version;
@@ -123,6 +134,9 @@ public final class Tenures {
 
   public void awaitPapers(Name suffix) {
     state.papersDue.add(suffix);
+    context.editor().snapshot().all().stream()
+        .filter(this::isCurrent)
+        .forEach(this::noteFirstVersion);
   }
 
   /** Whether the papers of the name's deed may be still to come. */
@@ -135,7 +149,13 @@ public final class Tenures {
   public void endWaitForPapers(Name suffix) {
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
+      state.addedSoas.keySet().retainAll(state.addedAs.keySet());
     }
+  }
+
+  /** The island was rebuilt from files, which may be of any time after the deeds that it has. */
+  public void endAllWaitsForPapers() {
+    List.copyOf(state.papersDue).forEach(this::endWaitForPapers);
   }
 
   /** A zone has been added or replaced here, from a file, a primary or a resolver. */
@@ -145,8 +165,8 @@ public final class Tenures {
     if (zone == null || !context.suffixes().isOutdated(apex)) {
       state.handedOver.remove(apex); // a restore replaces an outdated zone with itself
     }
-    state.addedAs.remove(apex);
     if (zone == null || !isCurrent(zone)) {
+      forgetFirstVersion(apex);
       return;
     }
     if (promise != null) {
@@ -155,15 +175,43 @@ public final class Tenures {
         acknowledge(apex, promise);
       }
     }
-    if (SerialGuard.isNumberedBy(context.island(), zone) && awaitsPapers(apex)) {
+    noteFirstVersion(zone);
+  }
+
+  /** A restore replaces a zone with itself, which leaves its first version as it was. */
+  private void noteFirstVersion(Zone zone) {
+    Name apex = zone.apex();
+    if (SerialGuard.isNumberedBy(context.island(), zone)
+        && awaitsPapers(apex)
+        && !state.addedAs.containsKey(apex)) {
       state.addedAs.put(apex, zone.head().digest());
+      ByteWriter soa = new ByteWriter();
+      Objects.requireNonNull(zone.soa()).write(soa);
+      state.addedSoas.put(apex, soa.toBytes());
     }
   }
 
-  /** Whether the zone was added as the promised version, whatever has changed in it since. */
-  public boolean wasAddedAs(Name apex, Papers.Promise promise) {
-    byte[] digest = state.addedAs.get(apex);
-    return digest != null && promise.matches(digest);
+  private void forgetFirstVersion(Name apex) {
+    state.addedAs.remove(apex);
+    state.addedSoas.remove(apex);
+  }
+
+  /**
+   * Whether the zone was added as the promised version, whatever has changed in it since. A
+   * restored island adds it at a later serial than the giver's last, which is in the ceiling.
+   */
+  public boolean wasAddedAs(Zone zone, Papers.Promise promise, @Nullable Ceiling ceiling) {
+    byte[] digest = state.addedAs.get(zone.apex());
+    if (digest == null || promise.matches(digest)) {
+      return digest != null;
+    }
+    byte[] soa = state.addedSoas.get(zone.apex());
+    Rr first = soa == null ? null : Rr.read(new ByteReader(soa));
+    return first != null
+        && ceiling != null
+        && Serials.isNewer(Serials.of(first), ceiling.serial())
+        && promise.matches(
+            new Ledger.Copy(zone.withSoa(first), digest).withSerial(ceiling.serial()).digest());
   }
 
   /** Whether an outdated zone may have updates that no deed has named. Only force removes it. */
@@ -173,7 +221,7 @@ public final class Tenures {
 
   /** Withholds an own zone. Another island may change it from now on. */
   public void outdate(Name apex) {
-    state.addedAs.remove(apex);
+    forgetFirstVersion(apex);
     context.suffixes().outdated(apex);
   }
 

@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *       RemnantList};
  *   <li>the subscription: {@link Wants}, {@link UpstreamSession}, {@link Lanes}, {@link
  *       DueReports}, {@link FormerSessions};
- *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures};
+ *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
+ *       {@link ReplacedNames};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
  * </ul>
@@ -148,4 +150,13 @@ public final class FeedRow {
 
   long restoredAt;
   boolean unconfirmed;
+
+  @JsonInclude(NON_EMPTY)
+  List<ReplacedNames.Version> replacedNames = new ArrayList<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<Name> replacedForks = new TreeSet<>();
+
+  @JsonInclude(NON_NULL)
+  Inquiries.@Nullable Question replacedAsked;
 }

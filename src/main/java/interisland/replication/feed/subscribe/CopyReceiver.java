@@ -144,6 +144,7 @@ final class CopyReceiver {
       throw new MalformedException("a full copy of " + listing.apex() + " is older than the zone");
     }
     Ledger.Copy copy = lookahead.result(feed.origin, building(feed, end.last(), before));
+    new FetchedHeads(context, replicas).setAside(feed, listing, end.head());
     branches.install(feed, listing, copy, end);
     feed.session.clearRejection();
   }

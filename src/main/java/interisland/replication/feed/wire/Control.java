@@ -37,6 +37,7 @@ public record Control(String origin, long session, Body body) {
   private static final int DIVERGED = 31;
   private static final int DOUBTED = 32;
   private static final int JUDGED = 33;
+  private static final int COMPARED = 34;
 
   public sealed interface Body {}
 
@@ -69,6 +70,12 @@ public record Control(String origin, long session, Body body) {
    * The answer to a {@link Compare}, in no session: the heads that are not of the sender's history.
    */
   public record Diverged(List<Position> heads) implements Body {}
+
+  /**
+   * The origin's other answer to a {@link Compare} in no session: the heads that are of its
+   * history, and those from before the history that it keeps.
+   */
+  public record Compared(List<Position> same, List<Position> unknown) implements Body {}
 
   /** A parked message waits until this many messages of the lane have come. */
   public record Await(SessionStream lane, long messages) implements Body {}
@@ -212,6 +219,10 @@ public record Control(String origin, long session, Body body) {
       case Compare compare ->
           writePositions(table.u8(COMPARE).varint(compare.epoch()), compare.heads());
       case Diverged diverged -> writePositions(table.u8(DIVERGED), diverged.heads());
+      case Compared compared -> {
+        writePositions(table.u8(COMPARED), compared.same());
+        writePositions(table, compared.unknown());
+      }
       case Steer steer -> writePositions(table.u8(STEER), steer.positions());
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
@@ -272,6 +283,7 @@ public record Control(String origin, long session, Body body) {
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
       case COMPARE -> new Compare(in.varint(), positions(in));
       case DIVERGED -> new Diverged(positions(in));
+      case COMPARED -> new Compared(positions(in), positions(in));
       case STEER -> new Steer(positions(in));
       case AWAIT ->
           new Await(
