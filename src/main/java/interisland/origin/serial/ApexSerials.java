@@ -43,6 +43,9 @@ final class ApexSerials {
   /** The last serial that another origin may have given, until a zone begins here. */
   @Nullable Integer inherited;
 
+  /** The sequence at which that origin's zone ended, if other islands are to go on from it. */
+  long inheritedSequence;
+
   /** Whether the apex has left this island, so that its line may not have bound it since. */
   boolean movedAway;
 

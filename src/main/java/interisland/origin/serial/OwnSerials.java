@@ -158,6 +158,15 @@ public final class OwnSerials {
     return ending == null ? 0 : ending.sequence() + 1;
   }
 
+  /** Has the next zone at an apex begin no earlier than where another origin's ended. */
+  public void inheritSequence(Name apex, long sequence) {
+    change(apex, record -> record.inheritedSequence = sequence);
+  }
+
+  public long inheritedSequence(Name apex) {
+    return ApexSerials.read(store, apex).inheritedSequence;
+  }
+
   /** Whether the next zone at an apex goes on from another origin's. */
   public boolean isInherited(Name apex) {
     return ApexSerials.read(store, apex).inherited != null;
@@ -212,7 +221,10 @@ public final class OwnSerials {
   }
 
   private long open(Name apex, ApexSerials record) {
-    long sequence = record.ending == null ? 0 : record.ending.sequence() + 1;
+    long sequence =
+        Math.max(
+            record.inheritedSequence, record.ending == null ? 0 : record.ending.sequence() + 1);
+    record.inheritedSequence = 0;
     record.ending = null;
     record.inherited = null;
     record.movedAway = false;

@@ -63,7 +63,8 @@ final class Adoption {
       return;
     }
     boolean forked =
-        feed.forks.hasApex(zone.apex()) || (listing != null && feed.forks.hasNumber(listing.id()));
+        (feed.forks.hasApex(zone.apex()) && !feed.forks.draining().contains(zone.apex()))
+            || (listing != null && feed.forks.hasNumber(listing.id()));
     if (!forked && !feed.offer.exists()) {
       return;
     }

@@ -4,13 +4,16 @@ import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,14 @@ final class FeedOrders {
       }
     }
     registry.get().choose(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
+    List<ZonePattern> after = registry.get().settings.patterns;
+    var _ =
+        giveUpTails(
+            apex -> ZonePattern.anyMatches(patterns, apex) && !ZonePattern.anyMatches(after, apex));
+  }
+
+  private boolean giveUpTails(Predicate<Name> chosen) {
+    return new TailReceiver(context, registry.get(), replicas).giveUp(chosen);
   }
 
   /** Returns the patterns that were hidden before, as {@link #publish} does. */
@@ -85,7 +96,8 @@ final class FeedOrders {
     List<Feed> feeds =
         registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
 
-    if (feeds.isEmpty()) {
+    boolean awaited = new Partings(context, registry.get()).dismiss(island);
+    if (feeds.isEmpty() && !awaited) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           island + " takes no feed from this island: dismiss it at its upstream");
@@ -107,8 +119,10 @@ final class FeedOrders {
     var _ = feed.replacedNames.settle(version -> feed.forks.hasNumber(version.id()));
     boolean news = feed.offer.adopt();
     for (Name apex : List.copyOf(feed.forks.apexes())) {
-      replicas.adopt(feed, apex);
-      news |= feed.wants(apex);
+      if (!feed.forks.draining().contains(apex)) {
+        replicas.adopt(feed, apex);
+        news |= feed.wants(apex);
+      }
     }
     restart(feed, feed.refills.order(feed.forks.numbers()) || news);
     // No copy will replace a zone that was kept only for its fork.
@@ -120,6 +134,9 @@ final class FeedOrders {
   }
 
   void refill(Name apex) {
+    if (giveUpTails(apex::equals)) {
+      return;
+    }
     Held held = held(apex);
     Feed feed = held.feed();
     if (feed.own) {

@@ -25,6 +25,7 @@ import interisland.replication.feed.move.Giving;
 import interisland.replication.feed.move.Taking;
 import interisland.replication.feed.publish.Ancestry;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Publisher;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Covering;
@@ -43,6 +44,7 @@ import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.Reporter;
 import interisland.replication.feed.subscribe.Retries;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -105,7 +107,11 @@ public final class Feeds implements StateModule<FeedCommand> {
             context, serving, replicas, branches, () -> registry().topology(), new Broadcast());
     publisher =
         new Publisher(
-            context, heartbeats, apex -> registry().isHidden(apex), () -> registry().tenures);
+            context,
+            heartbeats,
+            apex -> registry().isHidden(apex),
+            () -> registry().tenures,
+            this::partings);
     ancestry = new Ancestry(this::registry, publisher);
     hiding =
         new Hiding(
@@ -476,6 +482,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     sessions.endAll();
   }
 
+  private Partings partings() {
+    return new Partings(context, registry());
+  }
+
   private FeedFounding founding() {
     return new FeedFounding(context, registry(), serving, heartbeats);
   }
@@ -587,6 +597,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         hiding.follow(apex);
         return awaited;
       }
+      case FeedCommand.SendTails(String island) -> partings().sendTails(island);
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
       case FeedCommand.SendKept(var send, var others) ->
@@ -625,7 +636,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     // The steps above may replace zones too. No checkpoint records that the list is behind, so it
     // must catch up now.
     publisher.finishEntry(registry().own());
+    partings().review();
     for (Feed feed : registry().takeChanged()) {
+      new TailReceiver(context, registry(), replicas).ask(feed);
 
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Doubts(context, registry(), replicas).ask(feed);

@@ -263,6 +263,7 @@ final class Inspector {
       }
       if (measure) {
         checkProgress(feed, registry.topology());
+        checkFollowers(feed, now);
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
@@ -333,6 +334,7 @@ final class Inspector {
                 || !feed.refills.isEmpty()
                 || !feed.forks.withdrawn().isEmpty()
                 || !feed.forks.doubted().isEmpty()
+                || !feed.forks.draining().isEmpty()
                 || origin(feed, topology).zonesBehind() > feed.stopped().size());
     if (waits) {
       stalls.waiting(
@@ -393,5 +395,30 @@ final class Inspector {
               + silence / 3_600_000
               + " hours ago. If an island is gone for good, run `interisland dismiss ISLAND` at its upstream");
     }
+  }
+
+  /** A follower has no place in the zone, so no subscriber's backlog counts its history. */
+  private void checkFollowers(Feed feed, Map<Key, String> alarms) {
+    Map<String, Long> kept = new TreeMap<>();
+    feed.followers.zones().stream()
+        .filter(
+            apex -> {
+              long first = feed.followers.first(apex);
+              return first != Cursor.NONE
+                  && first < requireNonNull(context.zone(apex)).head().sequence();
+            })
+        .limit(MAX_ZONES_MEASURED)
+        .forEach(
+            apex -> {
+              long bytes = context.ledger().historyBytes(apex, feed.followers.first(apex));
+              feed.followers.of(apex).forEach(island -> kept.merge(island, bytes, Long::sum));
+            });
+    kept.values().removeIf(bytes -> bytes <= BACKLOG_ALARM_BYTES);
+    kept.forEach(
+        (island, bytes) ->
+            alarms.put(
+                new Key(AlarmKind.HISTORY_HELD, island),
+                "%d MiB of history is kept for %s, which held zones before they moved here or were published again. If it is gone for good, run `interisland dismiss %2$s`"
+                    .formatted(Math.ceilDiv(bytes, 1 << 20), island)));
   }
 }

@@ -5,6 +5,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.model.FirstVersion;
 import interisland.replication.feed.move.Giving;
 import interisland.replication.feed.publish.CopyMaker;
 import interisland.replication.feed.publish.Crowding;
@@ -17,6 +18,7 @@ import interisland.replication.feed.subscribe.Retries;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.SessionStream;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -39,6 +41,7 @@ final class Leader {
   private final FeedAgenda agenda = new FeedAgenda();
   private final Set<String> hurried = new HashSet<>();
   private final Set<FeedCommand> proposed = new HashSet<>();
+  private boolean reloaded;
 
   Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
     this.context = context;
@@ -74,6 +77,7 @@ final class Leader {
   }
 
   void reload() {
+    reloaded = true;
     registry.get().feeds.values().forEach(this::wake);
   }
 
@@ -85,6 +89,7 @@ final class Leader {
     if (new Giving(context, registry.get()).due() != null) {
       propose(new FeedCommand.Convey(), () -> {});
     }
+    leadPartings();
     crowding.count(registry.get().feeds.values());
     agenda.changed(context.island());
     for (Feed feed :
@@ -109,6 +114,27 @@ final class Leader {
       }
     }
     copyMaker.lead();
+  }
+
+  private void leadPartings() {
+    Feed own = registry.get().feeds.get(context.island());
+    if (own != null) {
+      List.copyOf(own.tails.due().keySet()).forEach(this::sendTails);
+      if (reloaded) {
+        reloaded = false;
+        own.followers.zones().forEach(apex -> FirstVersion.note(own, apex));
+      }
+    }
+  }
+
+  private void sendTails(String island) {
+    Feed own = registry.get().feeds.get(context.island());
+    if (own != null
+        && own.tails.due().containsKey(island)
+        && registry.get().topology().isIsland(island)
+        && context.transport().room(island, SessionStream.BULK.channel) > 0) {
+      propose(new FeedCommand.SendTails(island), () -> sendTails(island));
+    }
   }
 
   private void serve(Feed feed) {

@@ -6,6 +6,7 @@ import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
@@ -17,11 +18,13 @@ import interisland.replication.feed.subscribe.ForgottenZones;
 import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.ShortLeaps;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.TailPart;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -102,6 +105,10 @@ final class Sessions implements Transport.Reader {
 
   private void read(String from, SessionStream lane, byte[] message) {
     FeedEnvelope envelope = FeedEnvelope.decode(message);
+    if (envelope.session() == TailPart.NO_SESSION) {
+      tails().read(from, envelope);
+      return;
+    }
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed == null) {
       return;
@@ -206,6 +213,9 @@ final class Sessions implements Transport.Reader {
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
+      case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
+      case Control.Keeping kept -> tails().answer(from, kept);
+      case Control.Unneeded answer -> new Partings(context, registry.get()).unneeded(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
@@ -275,6 +285,10 @@ final class Sessions implements Transport.Reader {
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();
     }
+  }
+
+  private TailReceiver tails() {
+    return new TailReceiver(context, registry.get(), replicas);
   }
 
   private Doubts doubts() {

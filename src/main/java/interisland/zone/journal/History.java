@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -50,6 +52,9 @@ final class History {
   static final int SURCHARGES = 4;
 
   private static final int RETENTION = 5;
+
+  /** The last heads of the histories whose zones are not here for now. */
+  private static final int SUSPENDED = 6;
 
   /** Transactions that follow a head. */
   record Stretch(Head before, List<Step> steps) {}
@@ -119,7 +124,34 @@ final class History {
         store.deletePrefix(key(BLOCKS, apex).toBytes());
       }
       store.delete(key);
+      if (suspendedAt(apex) != null) {
+        goOn(apex);
+      }
     }
+  }
+
+  void suspend(Name apex, Head end) {
+    extents.remove(apex);
+    store.put(key(SUSPENDED, apex).toBytes(), Cbor.encode(end));
+  }
+
+  @Nullable Head suspendedAt(Name apex) {
+    byte[] row = store.get(key(SUSPENDED, apex).toBytes());
+    return row == null ? null : Cbor.decode(row, Head.class);
+  }
+
+  List<Name> suspended() {
+    List<Name> apexes = new ArrayList<>();
+    Page.walk(
+        store,
+        Keyspace.LEDGER.key(SUSPENDED).toBytes(),
+        row -> apexes.add(Name.fromWire(row.key(), Keyspace.TABLE_BYTES)));
+    return apexes;
+  }
+
+  /** Undoes {@link #suspend}. */
+  void goOn(Name apex) {
+    store.delete(key(SUSPENDED, apex).toBytes());
   }
 
   /**

@@ -108,6 +108,27 @@ public interface Ledger {
   void remove(Name apex);
 
   /**
+   * Drops a whole zone, and keeps its history for {@link #goOn}. Any other zone at the apex ends
+   * that.
+   */
+  void suspend(Name apex);
+
+  /** The apexes that have a history and no whole zone. */
+  List<Name> suspended();
+
+  /** Drops the history of an apex that is {@linkplain #suspended suspended}. */
+  void dropSuspended(Name apex);
+
+  /** The head at which an apex's history ends, be it suspended or not, or null if it has none. */
+  @Nullable Head end(Name apex);
+
+  /**
+   * As {@link #install}, but keeps a history that {@linkplain #end ends} at the same sequence with
+   * the same records. Its earlier heads stay as they were, though the copy may be another origin's.
+   */
+  void goOn(Copy copy, ZoneInfo info, Head head);
+
+  /**
    * Starts changes to a whole zone, and ends any other draft of it. A draft that is not committed
    * or staged leaves no trace.
    */

@@ -14,6 +14,7 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.delta.DeltaCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,47 @@ public final class StoredLedger implements Ledger {
     zones.remove(apex);
     history.remove(apex);
     staged.remove(apex);
+    listeners.forEach(listener -> listener.replaced(apex));
+  }
+
+  @Override
+  public void suspend(Name apex) {
+    unstage(apex);
+    history.suspend(apex, whole(apex).head());
+    zones.remove(apex);
+    listeners.forEach(listener -> listener.replaced(apex));
+  }
+
+  @Override
+  public List<Name> suspended() {
+    return history.suspended();
+  }
+
+  @Override
+  public void dropSuspended(Name apex) {
+    history.remove(apex);
+  }
+
+  @Override
+  public @Nullable Head end(Name apex) {
+    Zone zone = zones.snapshot().get(apex);
+    return zone != null && zone.whole() ? zone.head() : history.suspendedAt(apex);
+  }
+
+  @Override
+  public void goOn(Copy copy, ZoneInfo info, Head head) {
+    Name apex = copy.built().apex();
+    Head end = end(apex);
+    if (end == null
+        || end.sequence() != head.sequence()
+        || !Arrays.equals(end.digest(), copy.digest())) {
+      install(copy, info, head);
+      return;
+    }
+    Head complete = copy.complete(head);
+    unstage(apex);
+    zones.install(copy.built(), info, complete);
+    history.goOn(apex);
     listeners.forEach(listener -> listener.replaced(apex));
   }
 

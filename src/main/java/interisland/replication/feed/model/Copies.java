@@ -17,8 +17,10 @@ import interisland.zone.journal.Ledger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class Copies {
   private final StoredMap<Parts> staged;
   private final StoredMap<Kept> kept;
 
+  /** The copies of {@link FirstVersion}s, which no later copy replaces. */
+  private final StoredMap<Kept> first;
+
   /** By folder, the staged copies that this node is building as they come. */
   private final Map<Long, StoredUpload> building = new HashMap<>();
 
@@ -49,6 +54,7 @@ public final class Copies {
     this.seals = seals;
     staged = new StoredMap<>(store, FeedTable.STAGINGS.key(origin), Parts.class);
     kept = new StoredMap<>(store, FeedTable.COPIES.key(origin), Kept.class);
+    first = new StoredMap<>(store, FeedTable.FIRST_COPIES.key(origin), Kept.class);
   }
 
   /** Extends the chained hash by one part. The hash of no parts is empty. */
@@ -115,28 +121,58 @@ public final class Copies {
 
   /** The zone's staged or kept parts that are in this folder. */
   public @Nullable Parts inFolder(long id, long folder) {
-    Kept whole = kept.get(id);
-    Parts parts =
-        whole != null && whole.parts().folder() == folder ? whole.parts() : staged.get(id);
-    return parts != null && parts.folder() == folder ? parts : null;
+    return Stream.concat(
+            Stream.of(kept.get(id), first.get(id)).filter(Objects::nonNull).map(Kept::parts),
+            Stream.ofNullable(staged.get(id)))
+        .filter(parts -> parts.folder() == folder)
+        .findFirst()
+        .orElse(null);
   }
 
   public @Nullable Kept kept(long id) {
     return kept.get(id);
   }
 
+  public @Nullable Kept first(long id) {
+    return first.get(id);
+  }
+
+  /** Makes the kept copy the zone's first. */
+  public void keepAsFirst(long id) {
+    drop(first.get(id));
+    first.put(id, requireNonNull(kept.remove(id)));
+  }
+
+  /** The first copy becomes an ordinary one, unless a later one is kept. */
+  void endFirst(long id) {
+    Kept old = first.remove(id);
+    if (old != null && kept.get(id) == null) {
+      kept.put(id, old);
+    } else {
+      drop(old);
+    }
+  }
+
   public void dropKept(long id) {
-    Kept old = kept.remove(id);
+    drop(kept.remove(id));
+  }
+
+  public void dropFirst(long id) {
+    drop(first.remove(id));
+  }
+
+  private void drop(@Nullable Kept old) {
     if (old != null) {
       delete(old.parts());
       seals.drop(old.place());
     }
   }
 
-  /** Drops every kept copy, and returns the numbers of their zones. */
+  /** Drops every sealed copy, and returns the numbers of their zones. */
   public List<Long> dropAllKept() {
-    List<Long> ids = List.copyOf(kept.keys());
+    List<Long> ids = Stream.concat(kept.keys().stream(), first.keys().stream()).toList();
     ids.forEach(this::dropKept);
+    ids.forEach(this::dropFirst);
     return ids;
   }
 
@@ -158,6 +194,7 @@ public final class Copies {
   void flush() {
     staged.flush();
     kept.flush();
+    first.flush();
   }
 
   private void delete(Parts parts) {

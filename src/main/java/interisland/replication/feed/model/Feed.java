@@ -10,6 +10,7 @@ import interisland.replication.feed.state.DueReports;
 import interisland.replication.feed.state.EpochOffer;
 import interisland.replication.feed.state.Failures;
 import interisland.replication.feed.state.FeedRow;
+import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.state.Forks;
 import interisland.replication.feed.state.FormerSessions;
 import interisland.replication.feed.state.IncomingList;
@@ -22,10 +23,12 @@ import interisland.replication.feed.state.Recovery;
 import interisland.replication.feed.state.Refills;
 import interisland.replication.feed.state.RemnantList;
 import interisland.replication.feed.state.ReplacedNames;
+import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.state.UpstreamSession;
 import interisland.replication.feed.state.Wants;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.ListedDeeds;
@@ -66,6 +69,8 @@ public final class Feed {
   public final FormerSessions formerSessions;
   public final Forks forks;
   public final Inquiries inquiries;
+  public final Tails tails;
+  public final Followers followers;
   public final ReplacedNames replacedNames;
   public final Refills refills;
   public final Failures failures;
@@ -94,6 +99,9 @@ public final class Feed {
   /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
   public long progress;
 
+  /** See {@link FirstVersion}. Not replicated. */
+  public final SortedMap<Long, FirstVersion> firstVersions = new TreeMap<>();
+
   /** Stands for this feed in a cache, without keeping the feed alive. */
   final Object identity = new Object();
 
@@ -118,6 +126,8 @@ public final class Feed {
     formerSessions = new FormerSessions(row);
     forks = new Forks(row);
     inquiries = new Inquiries(row);
+    tails = new Tails(row);
+    followers = new Followers(row);
     replacedNames = new ReplacedNames(row);
     refills = new Refills(row);
     failures = new Failures(row);
@@ -256,7 +266,8 @@ public final class Feed {
   public Stream<Name> forkedZones() {
     return Stream.concat(
         forks.numbers().stream().map(id -> catalog.require(id).apex()),
-        forks.apexes().stream().filter(apex -> !forks.doubted().contains(apex)));
+        forks.apexes().stream()
+            .filter(apex -> !forks.doubted().contains(apex) && !forks.draining().contains(apex)));
   }
 
   /**
@@ -281,6 +292,39 @@ public final class Feed {
     return subscribers.values().stream()
         .filter(subscriber -> listed() && subscriber.state.epoch == epoch())
         .toList();
+  }
+
+  /**
+   * The islands that hold an own zone whole or are its followers, each with the sequence after
+   * which it may lack transactions.
+   */
+  public SortedMap<String, Long> holders(Name apex) {
+    SortedMap<String, Long> holders = new TreeMap<>();
+    followers.of(apex).forEach(island -> holders.put(island, followers.first(apex)));
+    Listing listing = catalog.get(apex);
+    for (FeedSubscriber subscriber : subscribers.values()) {
+      Cursor cursor =
+          listing == null || subscriber.state.epoch != epoch()
+              ? null
+              : subscriber.cursors.get(listing.id());
+      if (cursor != null) {
+        cursor
+            .holders(subscriber.island)
+            .forEach((island, sequence) -> holders.merge(island, sequence, Math::min));
+      }
+    }
+    return holders;
+  }
+
+  /**
+   * Takes an island off a zone's followers. The first copy is kept no longer than the last of them.
+   */
+  public void dropFollower(Name apex, String island) {
+    Listing listing = followers.remove(apex, island) ? catalog.get(apex) : null;
+    if (listing != null) {
+      copies.endFirst(listing.id());
+      firstVersions.remove(listing.id());
+    }
   }
 
   /** Starts a new session on our side. */

@@ -94,6 +94,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: signs over a suffix that an authority has offered to another island. */
   record Convey() implements FeedCommand {}
 
+  /** The leader's: sends an island more of the last transactions of zones that left the list. */
+  record SendTails(String island) implements FeedCommand {}
+
   /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
   record Spool(byte[] message) implements FeedCommand {}
 

@@ -118,9 +118,26 @@ public record Giving(Context context, Registry registry) {
                 hiding.patternsWithin(suffix).stream()
                     .filter(each -> goes.test(each.base()))
                     .toList(),
-                apexes)
+                apexes,
+                followed(serials, apexes))
             .toBytes();
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  private List<Papers.Followed> followed(OwnSerials serials, List<Papers.Apex> apexes) {
+    List<Papers.Followed> followed = new ArrayList<>();
+    for (Papers.Apex apex : apexes) {
+      Zone zone = context.zone(apex.name());
+      List<String> islands = List.copyOf(registry.own().holders(apex.name()).keySet());
+      if (apex.promise() != null && !islands.isEmpty()) {
+        long sequence =
+            zone != null && isCurrent(zone)
+                ? zone.head().sequence()
+                : serials.inheritedSequence(apex.name());
+        followed.add(new Papers.Followed(apex.name(), sequence, islands));
+      }
+    }
+    return followed;
   }
 
   /**

@@ -15,10 +15,13 @@ import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
 import interisland.zone.Zone;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -107,6 +110,9 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
           .forEach(apex -> await(apex, unchecked));
+      Objects.requireNonNullElse(papers.followed(), List.<Papers.Followed>of()).stream()
+          .filter(each -> deed.equals(registry.topology().deeds().of(each.apex())))
+          .forEach(this::expectFollowers);
       tenures.endWaitForPapers(suffix);
     } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
       suffixes.arrived(suffix, true);
@@ -116,6 +122,27 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       if (old != null && !deed.giver().equals(Deed.NOBODY)) {
         await(Papers.unknown(suffix).apexes().getFirst(), false);
       }
+    }
+  }
+
+  /** Has an awaited zone go on from the giver's sequence, for the islands that held it whole. */
+  private void expectFollowers(Papers.Followed zone) {
+    if (registry.tenures.awaited().containsKey(zone.apex())
+        && zone.sequence() >= 0
+        && zone.sequence() < Catalog.MAX_NUMBER / 2) {
+      new OwnSerials(context.replica(), context.ledger())
+          .inheritSequence(zone.apex(), zone.sequence());
+      registry
+          .own()
+          .followers
+          .set(
+              zone.apex(),
+              Cursor.NONE,
+              zone.islands().stream()
+                  .filter(
+                      island ->
+                          !context.island().equals(island) && registry.topology().isIsland(island))
+                  .toList());
     }
   }
 

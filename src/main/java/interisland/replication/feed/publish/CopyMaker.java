@@ -6,6 +6,7 @@ import interisland.cluster.state.CommandSeries;
 import interisland.replication.feed.model.Copies;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.model.FirstVersion;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
@@ -116,6 +117,7 @@ public final class CopyMaker {
       return;
     }
     if (!smallBusy) {
+      own.firstVersions.keySet().forEach(this::request);
       List<Encoding> batch = new ArrayList<>();
       for (long names = 0;
           !small.isEmpty() && names < NAMES_A_BATCH && batch.size() < ZONES_A_BATCH; ) {
@@ -137,11 +139,16 @@ public final class CopyMaker {
 
   private @Nullable Encoding begin(Feed own, long id) {
     Zone zone = own.held(id);
-    if (zone == null
-        || own.holdsBack(zone)
-        || own.served().stream()
-            .noneMatch(
-                subscriber -> Serving.lacksCopy(own, zone, id, subscriber.cursors.get(id)))) {
+    if (zone == null || own.holdsBack(zone)) {
+      own.firstVersions.remove(id);
+      return null;
+    }
+    FirstVersion first = own.firstVersions.get(id);
+    if (first != null) {
+      return new Encoding(id, first.zone(), first.changed(), first.confirmedAt());
+    }
+    if (own.served().stream()
+        .noneMatch(subscriber -> Serving.lacksCopy(own, zone, id, subscriber.cursors.get(id)))) {
       return null;
     }
     Listing listing = own.catalog.require(id);

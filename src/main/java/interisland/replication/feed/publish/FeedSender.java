@@ -23,6 +23,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
@@ -304,6 +305,7 @@ public final class FeedSender {
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
     ListedDeeds deeds = feed.deeds.since(listSent);
+    Resumptions resumptions = feed.heartbeat.resumptions();
     SignedHeartbeat beat = feed.heartbeat.signed();
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -319,7 +321,8 @@ public final class FeedSender {
               entries,
               delisted,
               timeline,
-              deeds);
+              deeds,
+              resumptions);
         });
   }
 

@@ -42,9 +42,15 @@ public final class Publisher {
   private final Predicate<Name> hidden;
 
   private final Supplier<Tenures> tenures;
+  private final Supplier<Partings> partings;
 
   public Publisher(
-      Context context, Heartbeats heartbeats, Predicate<Name> hidden, Supplier<Tenures> tenures) {
+      Context context,
+      Heartbeats heartbeats,
+      Predicate<Name> hidden,
+      Supplier<Tenures> tenures,
+      Supplier<Partings> partings) {
+    this.partings = partings;
     this.tenures = tenures;
     this.hidden = hidden;
     this.context = context;
@@ -197,6 +203,7 @@ public final class Publisher {
     }
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
+    partings.get().beforeListing(change);
     long number = own.heartbeat.signed().number() + 1;
     Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
     var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
@@ -211,6 +218,7 @@ public final class Publisher {
         new SignedHeartbeat(epoch, number, context.replica().time(), root, new byte[0]),
         change);
     own.ownList.allListed();
+    partings.get().afterListing(change);
   }
 
   private Listing listing(long id, Zone zone) {

@@ -70,7 +70,7 @@ public final class Claims {
   }
 
   /** Whether an origin's list may answer and deny a name. */
-  boolean speaksFor(Feed feed, Name name) {
+  public boolean speaksFor(Feed feed, Name name) {
     Deed deed = registry.tenures.deeds().of(name);
     ListedDeeds listed = feed.deeds.get();
     return deed != null

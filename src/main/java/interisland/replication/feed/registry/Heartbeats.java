@@ -205,11 +205,29 @@ public final class Heartbeats {
           feed.forks.doubt(old);
         }
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
+      } else if (keepsForks && lacksTail(feed, old)) {
+        feed.forks.drain(old);
+        feed.inquiries.resetTails();
       }
       replicas.letGo(feed, old);
       served.forEach(subscriber -> subscriber.cursors.remove(old.id()));
     }
     return sorted;
+  }
+
+  /** Whether the origin keeps transactions that a whole replica lacks as it leaves the list. */
+  private boolean lacksTail(Feed feed, Listing leaving) {
+    Long last = feed.heartbeat.resumptions().tails().get(leaving.apex());
+    Zone zone = context.zone(leaving.apex());
+    return last != null
+        && zone != null
+        && zone.whole()
+        && zone.info().origin().equals(feed.origin)
+        && !zone.info().unsound()
+        && zone.head().epoch() == leaving.shape().epoch()
+        && zone.head().sequence() < last
+        && !feed.forks.hasApex(leaving.apex())
+        && !feed.refills.isOrdered(leaving.id());
   }
 
   /** Whether a replica that leaves the list may hold anything that its origin has lost unawares. */

@@ -122,7 +122,8 @@ public final class Moves {
     Name apex = zone.apex();
     Listing listing = feed.catalog.get(apex);
     if (listing == null || feed.held(listing.id()) == null) {
-      return feed.isSetAside(apex);
+      return feed.isSetAside(apex)
+          && (!feed.forks.draining().contains(apex) || registry.topology().isIsland(feed.origin));
     }
     if (feed.forks.hasNumber(listing.id())) {
       return !feed.refills.isOrdered(listing.id());

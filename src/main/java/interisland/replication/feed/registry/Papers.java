@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param closed whether nothing under the suffix may leave until the taker's operator says so
  * @param hidden the patterns that hide zones under the suffix
+ * @param followed the zones that other islands hold whole. The papers of 0.5.0 give null
  */
-public record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
+public record Papers(
+    boolean closed,
+    List<ZonePattern> hidden,
+    List<Apex> apexes,
+    @Nullable List<Followed> followed) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
 
@@ -61,6 +66,14 @@ public record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
 
+  /** A zone's last sequence, and the islands that are to go on from it. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Followed(Name apex, long sequence, List<String> islands) {}
+
+  public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
+    this(closed, hidden, apexes, null);
+  }
+
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
   public static Papers unknown(Name suffix) {
     return new Papers(true, List.of(), List.of(new Apex(suffix, Promise.ANY, null)));
@@ -73,6 +86,9 @@ public record Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes
   /** The padded bytes, or null if the papers are too long for a deed. */
   public byte @Nullable [] toBytes() {
     byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
+    if (plain.length > Directory.MAX_PAPERS_BYTES && followed != null) {
+      return new Papers(closed, hidden, apexes).toBytes();
+    }
     return plain.length > Directory.MAX_PAPERS_BYTES
         ? null
         : Arrays.copyOf(plain, Math.max(LEAST_BYTES, Integer.highestOneBit(plain.length - 1) << 1));

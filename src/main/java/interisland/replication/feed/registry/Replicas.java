@@ -321,7 +321,9 @@ public final class Replicas {
       if (!forked) {
         floors.raise(zone);
       }
-      if (zone.whole()) {
+      if (zone.whole() && !forked && !isEntitled(feed, apex)) {
+        context.ledger().suspend(apex); // the next origin may go on from this version
+      } else if (zone.whole()) {
         context.ledger().remove(apex);
       } else {
         context.editor().remove(apex);
@@ -344,6 +346,8 @@ public final class Replicas {
     }
     feed.copies.dropStaged(id);
     feed.copies.dropKept(id);
+    feed.copies.dropFirst(id);
+    feed.firstVersions.remove(id);
     feed.ownList.forget(id);
     feed.reports.forget(id);
     feed.refills.end(id);
@@ -388,8 +392,10 @@ public final class Replicas {
             !confirmed,
             // Sequences say nothing about two sides of a fork, so their serials must be compared.
             old.info().barred() || feed.forks.hasNumber(id));
-    context.ledger().install(copy, info, head);
-    if (holding != null) {
+    if (holding == null) {
+      context.ledger().goOn(copy, info, head);
+    } else {
+      context.ledger().install(copy, info, head);
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
     }
     feed.holdings.put(id, new Holding(floor, List.of(), head.sequence()));

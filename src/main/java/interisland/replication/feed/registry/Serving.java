@@ -27,6 +27,7 @@ import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -249,9 +250,25 @@ public final class Serving {
       Zone zone = feed.held(id);
       long needsAfter = zone == null ? 0 : zone.head().sequence();
       subscriber.cursors.put(
-          id, new Cursor(Cursor.Spot.awaitingCopy(0), 0, needsAfter, new TreeMap<>(), false));
+          id,
+          new Cursor(
+              Cursor.Spot.awaitingCopy(leastCopy(feed, subscriber.island, listing.apex())),
+              0,
+              needsAfter,
+              new TreeMap<>(),
+              false));
       feed.touched.add(id);
     }
+  }
+
+  /** Only a zone's followers and their hubs need start from its first copy, which may be old. */
+  private long leastCopy(Feed feed, String subscriber, Name apex) {
+    List<String> followers = feed.followers.of(apex);
+    return followers.isEmpty()
+            || followers.contains(subscriber)
+            || !Collections.disjoint(topology.get().behind(feed.origin, subscriber), followers)
+        ? 0
+        : feed.followers.first(apex) + 1;
   }
 
   public void acknowledge(Feed feed, FeedSubscriber subscriber, Control.Acknowledge acknowledge) {
@@ -433,6 +450,7 @@ public final class Serving {
     long head = zone.head().sequence();
     long floor = head;
     boolean copyOwed = false;
+    boolean followed = feed.followers.first(apex) != Cursor.NONE;
     for (FeedSubscriber subscriber : served) {
       Cursor cursor = subscriber.cursors.get(id);
       if (cursor == null || cursor.forked()) {
@@ -451,6 +469,16 @@ public final class Serving {
       }
       copyOwed |= cursor.spot().owesCopy();
       floor = Math.min(floor, cursor.keptFrom());
+      if (followed) {
+        cursor.confirmed().keySet().forEach(island -> feed.dropFollower(apex, island));
+      }
+    }
+    if (feed.followers.first(apex) != Cursor.NONE) {
+      floor = Math.min(floor, feed.followers.first(apex));
+    }
+    Copies.Kept first = feed.copies.first(id);
+    if (first != null && first.head().sequence() < context.ledger().oldestSequence(apex)) {
+      feed.copies.dropFirst(id);
     }
     Copies.Kept kept = feed.copies.kept(id);
     if (kept != null) {
@@ -478,11 +506,13 @@ public final class Serving {
     }
   }
 
-  /** The kept copy, if it will do for a subscriber at this spot. */
+  /** The oldest sealed copy that will do for a subscriber at this spot. */
   public static Copies.@Nullable Kept copyFor(Feed feed, Zone zone, long id, Cursor.Spot spot) {
-    Copies.Kept kept = feed.holdsBack(zone) ? null : feed.copies.kept(id);
     long least = feed.own ? Math.min(spot.copyFrom(), zone.head().sequence()) : spot.copyFrom();
-    return kept != null && kept.head().sequence() >= least ? kept : null;
+    Copies.Kept first = feed.copies.first(id);
+    Copies.Kept kept =
+        first != null && first.head().sequence() >= least ? first : feed.copies.kept(id);
+    return kept != null && kept.head().sequence() >= least && !feed.holdsBack(zone) ? kept : null;
   }
 
   public static boolean lacksCopy(Feed feed, Zone zone, long id, @Nullable Cursor cursor) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
  *       {@link ReplacedNames};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
+ *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers};
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
  * </ul>
  */
@@ -159,4 +161,25 @@ public final class FeedRow {
 
   @JsonInclude(NON_NULL)
   Inquiries.@Nullable Question replacedAsked;
+
+  @JsonInclude(NON_NULL)
+  @Nullable Resumptions resumptions;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Listing> draining = new TreeMap<>();
+
+  @JsonInclude(NON_NULL)
+  Inquiries.@Nullable Question tailsAsked;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Tails.Tail> tails = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, SortedSet<Name>> tailsDue = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Followers.Waiting> followers = new TreeMap<>();
+
+  @JsonInclude(NON_DEFAULT)
+  long reviewedHour;
 }

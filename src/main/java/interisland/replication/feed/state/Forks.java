@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *       a whole one that was set aside when it left the list.
  *   <li>A <em>doubted</em> replica is set aside with no alarm, until the origin says if it knew
  *       that version.
+ *   <li>A <em>draining</em> replica is set aside with no alarm, until it has the transactions that
+ *       it lacked when it left the list.
  *   <li>A <em>withdrawn</em> replica is kept and not shown, as its origin has hidden, removed or
  *       lost the zone.
  * </ul>
@@ -75,6 +77,23 @@ public final class Forks {
     return row.doubted.remove(apex);
   }
 
+  public Set<Name> draining() {
+    return Collections.unmodifiableSet(row.draining.keySet());
+  }
+
+  public void drain(Listing last) {
+    row.forkedPartials.add(last.apex());
+    row.draining.put(last.apex(), last);
+  }
+
+  /**
+   * Returns the zone's last listing, if it was draining. It is then a fork until its apex is
+   * removed.
+   */
+  public @Nullable Listing endDraining(Name apex) {
+    return row.draining.remove(apex);
+  }
+
   public boolean isWithdrawn(Name apex) {
     return row.withdrawn.contains(apex);
   }
@@ -97,6 +116,7 @@ public final class Forks {
   public void replicaGone(Name apex) {
     row.forkedPartials.remove(apex);
     row.doubted.remove(apex);
+    row.draining.remove(apex);
     row.withdrawn.remove(apex);
   }
 

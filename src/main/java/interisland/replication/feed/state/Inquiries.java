@@ -47,6 +47,17 @@ public final class Inquiries {
     row.doubtsAsked = null;
   }
 
+  /** Notes the question for the tails of the draining replicas, and returns whether it is new. */
+  public boolean askTails(Question question) {
+    boolean news = !question.equals(row.tailsAsked);
+    row.tailsAsked = question;
+    return news;
+  }
+
+  public void resetTails() {
+    row.tailsAsked = null;
+  }
+
   public boolean hasAskedForgotten(Question question) {
     return question.equals(row.forgottenAsked);
   }

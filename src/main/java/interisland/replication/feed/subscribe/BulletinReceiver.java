@@ -231,6 +231,9 @@ public final class BulletinReceiver {
       boolean startInDoubt =
           list.bulletin.complete() && news != null && feed.timeline.doubtsStart(news);
       feed.incoming.judged(forgottenFrom, startInDoubt);
+      if (list.bulletin.reshapes()) {
+        feed.heartbeat.noteResumptions(list.bulletin.resumptions());
+      }
       feed.timeline.take(news, told.time(), feed.heartbeat.nextVersion());
       if (feed.list(deeds)) {
         claimsChanged.run();

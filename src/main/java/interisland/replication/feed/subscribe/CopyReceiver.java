@@ -183,10 +183,18 @@ final class CopyReceiver {
               Seals.Place place = new Seals.Place(number, leaf);
               feed.reports.copyCame(id);
               feed.touched.add(id);
+              boolean first =
+                  feed.followers.first(feed.catalog.require(id).apex()) == end.head().sequence();
               if (feed.held(id) != null
-                  && served.stream().anyMatch(subscriber -> subscriber.cursors.get(id) != null)) {
+                  && (first
+                      || served.stream()
+                          .anyMatch(subscriber -> subscriber.cursors.get(id) != null))) {
                 feed.copies.stage(id, requireNonNull(staged.get(id)), end.last().bytes());
                 feed.copies.keep(id, end.head(), end.changed(), end.confirmedAt(), place);
+                if (first) {
+                  feed.copies.keepAsFirst(id);
+                  feed.firstVersions.remove(id);
+                }
               } else {
                 feed.copies.dropStaged(id);
                 feed.seals.drop(place);

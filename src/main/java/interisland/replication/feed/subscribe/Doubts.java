@@ -78,7 +78,7 @@ public record Doubts(Context context, Registry registry, Replicas replicas) {
   }
 
   /** Treats the replica as any other that has left the list. */
-  private void release(Feed feed, Listing gone) {
+  void release(Feed feed, Listing gone) {
     Name apex = gone.apex();
     feed.forks.removeApex(apex);
     Listing successor = feed.catalog.get(apex);

@@ -15,6 +15,7 @@ import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.Stamp;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.ScriptReader;
 import interisland.zone.journal.Draft;
@@ -68,7 +69,9 @@ public final class FeedReceiver {
     if (lane == SessionStream.BULK && isForDelistedZone(feed, message)) {
       return;
     }
-    if (!feed.own && !feed.session.isWith(feed.origin) && wouldSkipSerials(feed, message)) {
+    if (!feed.own
+        && !feed.session.isWith(feed.origin)
+        && (wouldSkipSerials(feed, message) || isPastFirstCopy(feed, message))) {
       feed.abandonSession();
       return;
     }
@@ -113,6 +116,24 @@ public final class FeedReceiver {
               Stream.empty();
         };
     return copied.anyMatch(id -> feed.held(id) != null && !feed.refills.isOrdered(id));
+  }
+
+  /** Whether the message brings a later copy than one that the origin keeps to go on from ours. */
+  private boolean isPastFirstCopy(Feed feed, FeedMessage message) {
+    return message instanceof FeedMessage.CopyEnds ends
+        && FeedMessage.items(ends.groups())
+            .anyMatch(
+                copy -> {
+                  Name apex = feed.catalog.require(copy.last().id()).apex();
+                  Long first = feed.heartbeat.resumptions().firstCopies().get(apex);
+                  if (first == null
+                      || copy.head().sequence() <= first
+                      || feed.held(copy.last().id()) != null) {
+                    return false;
+                  }
+                  Head ours = context.ledger().end(apex);
+                  return ours != null && ours.sequence() == first;
+                });
   }
 
   /**

@@ -11,8 +11,12 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.journal.Ledger;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of the feeds borrow from their node. */
@@ -58,6 +62,17 @@ public record Context(
 
   public void send(String island, Control control) {
     transport.send(island, Transport.Channel.CONTROL, control.encode());
+  }
+
+  /** Sends places of an origin's zones in no session, in as many messages as they need. */
+  public void send(
+      String island,
+      String origin,
+      Stream<Control.Place> places,
+      Function<List<Control.Place>, Control.Body> kind) {
+    places
+        .gather(Gatherers.windowFixed(Control.MAX_PLACES))
+        .forEach(some -> send(island, new Control(origin, 0, kind.apply(some))));
   }
 
   /** Any thread may call. */

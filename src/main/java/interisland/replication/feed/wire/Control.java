@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** A message that steers a session between a subscriber and its upstream. */
 public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
+  static final int MAX_PLACES = 2000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
   private static final int OPEN = 0;
@@ -38,6 +39,9 @@ public record Control(String origin, long session, Body body) {
   private static final int DOUBTED = 32;
   private static final int JUDGED = 33;
   private static final int COMPARED = 34;
+  private static final int ASK_TAILS = 35;
+  private static final int KEEPING = 36;
+  private static final int UNNEEDED = 37;
 
   public sealed interface Body {}
 
@@ -118,6 +122,28 @@ public record Control(String origin, long session, Body body) {
 
   /** From the origin, in no session: the answer to a {@link Doubted}. */
   public record Judged(List<Version> known, List<Version> unknown) implements Body {}
+
+  /** To an origin, in no session: asks for the {@linkplain TailPart tails} after these places. */
+  public record AskTails(List<Place> places) implements Body {}
+
+  /** From an origin, in no session: it keeps these {@link Resumptions} for the receiver. */
+  public record Keeping(List<Place> places) implements Body {}
+
+  /** To an origin, in no session: the sender needs none of these {@link Resumptions}. */
+  public record Unneeded(List<Place> places) implements Body {}
+
+  /**
+   * A sequence of a zone.
+   *
+   * @param id the zone's number, or {@link #UNLISTED}
+   */
+  public record Place(Name apex, long id, long sequence) {
+    public static final long UNLISTED = 0;
+
+    public static Place inTail(Name apex, long sequence) {
+      return new Place(apex, UNLISTED, sequence);
+    }
+  }
 
   /**
    * One version of a whole zone, which may have no number any more.
@@ -251,6 +277,9 @@ public record Control(String origin, long session, Body body) {
         writeVersions(table.u8(JUDGED), judged.known());
         writeVersions(table, judged.unknown());
       }
+      case AskTails asked -> writePlaces(table.u8(ASK_TAILS), asked.places());
+      case Keeping kept -> writePlaces(table.u8(KEEPING), kept.places());
+      case Unneeded spent -> writePlaces(table.u8(UNNEEDED), spent.places());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -305,6 +334,9 @@ public record Control(String origin, long session, Body body) {
       case WITHDRAWN -> new Withdrawn(patterns(in));
       case DOUBTED -> new Doubted(versions(in));
       case JUDGED -> new Judged(versions(in), versions(in));
+      case ASK_TAILS -> new AskTails(places(in));
+      case KEEPING -> new Keeping(places(in));
+      case UNNEEDED -> new Unneeded(places(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> new Other();
@@ -341,6 +373,16 @@ public record Control(String origin, long session, Body body) {
   private static List<Version> versions(ByteReader in) {
     return Packing.list(
         in, MAX_POSITIONS, () -> new Version(Name.fromWire(in.sized()), number(in), in.u64()));
+  }
+
+  private static void writePlaces(ByteWriter out, List<Place> places) {
+    out.varint(places.size());
+    places.forEach(each -> out.sized(each.apex.wire()).varint(each.id).varint(each.sequence));
+  }
+
+  private static List<Place> places(ByteReader in) {
+    return Packing.list(
+        in, MAX_PLACES, () -> new Place(Name.fromWire(in.sized()), number(in), number(in)));
   }
 
   private static List<ZonePattern> patterns(ByteReader in) {

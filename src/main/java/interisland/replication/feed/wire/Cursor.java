@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Where one subscriber stands in one zone.
@@ -114,6 +115,16 @@ public record Cursor(
         .filter(each -> !isKeptCopy(each.getKey(), confirmed))
         .mapToLong(Map.Entry::getValue)
         .min();
+  }
+
+  /** Where each island stands that has been sent the zone this way, or may have been. */
+  public Map<String, Long> holders(String subscriber) {
+    if (confirmed.isEmpty()) {
+      return holdsHistory() && spot.sent() != NONE ? Map.of(subscriber, keptFrom()) : Map.of();
+    }
+    return confirmed.entrySet().stream()
+        .filter(each -> !isKeptCopy(each.getKey(), confirmed))
+        .collect(Collectors.toMap(each -> island(each.getKey()), Map.Entry::getValue, Math::min));
   }
 
   /** The sequence after which the subscriber's backlog begins. */

@@ -50,6 +50,7 @@ public sealed interface FeedMessage {
    * @param complete whether the entries are the whole list
    * @param timeline null if the subscriber has the origin's timeline as it is
    * @param deeds null if the subscriber has them, or the list has none
+   * @param resumptions they count only if the list {@link #reshapes}
    */
   record Bulletin(
       SignedHeartbeat beat,
@@ -57,8 +58,19 @@ public sealed interface FeedMessage {
       List<Entry> entries,
       List<Long> delisted,
       Timeline.@Nullable News timeline,
-      @Nullable ListedDeeds deeds)
+      @Nullable ListedDeeds deeds,
+      Resumptions resumptions)
       implements FeedMessage {
+    public Bulletin(
+        SignedHeartbeat beat,
+        boolean complete,
+        List<Entry> entries,
+        List<Long> delisted,
+        Timeline.@Nullable News timeline,
+        @Nullable ListedDeeds deeds) {
+      this(beat, complete, entries, delisted, timeline, deeds, Resumptions.NONE);
+    }
+
     public Bulletin(
         SignedHeartbeat beat,
         boolean complete,
@@ -66,6 +78,13 @@ public sealed interface FeedMessage {
         List<Long> delisted,
         Timeline.@Nullable News timeline) {
       this(beat, complete, entries, delisted, timeline, null);
+    }
+
+    /** Whether it may add or remove a zone. */
+    public boolean reshapes() {
+      return complete
+          || !delisted.isEmpty()
+          || entries.stream().anyMatch(each -> each.shape() != null);
     }
 
     @Override
@@ -89,6 +108,9 @@ public sealed interface FeedMessage {
       table.u8(timeline == null ? 0 : 1);
       if (timeline != null) {
         timeline.write(table, beat.time());
+      }
+      if (reshapes()) {
+        resumptions.write(table);
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -136,7 +158,8 @@ public sealed interface FeedMessage {
           entries,
           delisted,
           table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
-          deeds);
+          deeds,
+          Resumptions.read(table));
     }
   }
 

@@ -32,6 +32,9 @@ public enum FeedTable {
   DEEDS(70),
   LISTED_DEEDS(71),
   DISCARDS(80),
+  FIRST_COPIES(81),
+  TAIL_MESSAGES(82),
+  TAIL_STEPS(Keyspace.FILED + 21),
   DISCARDED_RECORDS(Keyspace.FILED + 20),
   LESSONS(Keyspace.FILED + 12);
 

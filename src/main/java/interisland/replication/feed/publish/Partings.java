@@ -1,0 +1,283 @@
+package interisland.replication.feed.publish;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FirstVersion;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.state.Tails;
+import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
+import interisland.replication.feed.wire.SessionStream;
+import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Zone;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * Sees that no subscriber skips a serial when an own zone leaves the list and goes on, here or at
+ * another island.
+ *
+ * <p>The island whose list it leaves keeps the {@link Tails}, which bring each subscriber up to the
+ * version that left. The island that lists it next keeps a copy of that version, and the history
+ * after it, for the {@link interisland.replication.feed.state.Followers}. It runs only while a
+ * command is applied.
+ */
+public record Partings(Context context, Registry registry) {
+  private static final long REVIEW_MS = 3_600_000;
+
+  /** What a part of a tail costs beside its bytes. See {@link Transport#WORK_A_COMMAND}. */
+  private static final int PART_WORK = 256;
+
+  /** Call it before our own list takes a change, while the subscribers' places are still known. */
+  void beforeListing(Catalog.Change change) {
+    Feed own = registry.own();
+    if (own.epoch() != context.replica().epoch()) {
+      var _ = drop((_, _) -> true);
+      return;
+    }
+    Set<Name> replaced =
+        change.listed().stream()
+            .filter(each -> !each.hasMoved())
+            .map(Listing::apex)
+            .collect(Collectors.toSet());
+    for (long id : change.delisted()) {
+      Name apex = own.catalog.require(id).apex();
+      Zone zone = own.held(id);
+      if (zone != null && context.isHeldByDeed(zone) && !replaced.contains(apex)) {
+        SortedMap<String, Long> holders = own.holders(apex);
+        own.followers.set(apex, Cursor.NONE, holders.keySet());
+        keepTail(zone, holders);
+      } else {
+        own.followers.set(apex, Cursor.NONE, own.followers.of(apex));
+      }
+    }
+  }
+
+  private void keepTail(Zone zone, SortedMap<String, Long> holders) {
+    long oldest = context.ledger().oldestSequence(zone.apex());
+    long last = zone.head().sequence();
+    holders.values().removeIf(sequence -> sequence >= last);
+    if (!holders.isEmpty() && oldest < last) {
+      new TailSteps(context).copy(zone, Math.max(oldest, Collections.min(holders.values())));
+      registry.own().tails.extend(zone.apex(), last, holders.keySet());
+    }
+  }
+
+  void afterListing(Catalog.Change change) {
+    Feed own = registry.own();
+    for (Listing listing : change.listed()) {
+      Name apex = listing.apex();
+      if (listing.shape().whole()
+          && own.followers.first(apex) == Cursor.NONE
+          && !own.followers.of(apex).isEmpty()) {
+        own.followers.set(apex, listing.sequence(), own.followers.of(apex));
+        FirstVersion.note(own, apex);
+      }
+    }
+    Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>());
+    kept()
+        .forEach(
+            place ->
+                (place.id() == Control.Place.UNLISTED ? told.tails() : told.firstCopies())
+                    .put(place.apex(), place.sequence()));
+    own.heartbeat.noteResumptions(told);
+  }
+
+  /** The ends of the tails, and the first versions, that other islands may know of. */
+  private List<Control.Place> kept() {
+    Feed own = registry.own();
+    List<Control.Place> places = new ArrayList<>();
+    own.tails
+        .all()
+        .forEach(
+            (apex, tail) -> {
+              if (mayLeave(apex)) {
+                places.add(Control.Place.inTail(apex, tail.last()));
+              }
+            });
+    for (Name apex : own.followers.zones()) {
+      Listing listing = own.catalog.get(apex);
+      if (listing != null && own.followers.first(apex) != Cursor.NONE) {
+        places.add(new Control.Place(apex, listing.id(), own.followers.first(apex)));
+      }
+    }
+    return places;
+  }
+
+  private boolean mayLeave(Name apex) {
+    return !registry.isHidden(apex)
+        && (!isOurs(apex)
+            || (registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)));
+  }
+
+  private boolean isOurs(Name apex) {
+    return context.island().equals(registry.tenures.deeds().holder(apex));
+  }
+
+  /** An island repeats its question, so one is ignored while the answer may be on its way. */
+  public void asked(String island, Control.AskTails question) {
+    context.spendOnZones(question.places().size());
+    Tails tails = registry.own().tails;
+    boolean quiet =
+        context.transport().unacknowledgedSince(island, SessionStream.BULK.channel).isEmpty();
+    for (Control.Place place : question.places()) {
+      Tails.Sent sent = tails.sent(place.apex(), island);
+      if (sent == null) {
+        TailPart.end(place.apex(), place.sequence()).send(context, island);
+      } else if ((quiet || sent.equals(Tails.Sent.UNASKED))
+          && tails.beginSending(place.apex(), island)) {
+        tails.noteSent(place.apex(), island, new Tails.Sent(place.sequence(), 0));
+      }
+    }
+  }
+
+  /** Sends an island the next parts of the tails that it has asked for. */
+  public void sendTails(String island) {
+    Tails tails = registry.own().tails;
+    for (long work = 0; work < Transport.WORK_A_COMMAND && tails.due().containsKey(island); ) {
+      Name apex = requireNonNull(tails.due().get(island)).first();
+      Tails.Sent sent = requireNonNull(tails.sent(apex, island));
+      TailPart part =
+          mayLeave(apex)
+              ? new TailSteps(context).next(apex, sent)
+              : TailPart.end(apex, sent.sequence());
+      part.send(context, island);
+      if (part.isEnd()) {
+        tails.endSending(apex, island);
+      } else {
+        tails.noteSent(
+            apex,
+            island,
+            new Tails.Sent(
+                part.after() + part.transactions(),
+                part.transactions() == 0 ? part.pieces() + 1 : 0));
+      }
+      work += PART_WORK + part.encoded().length;
+    }
+  }
+
+  public void unneeded(String island, Control.Unneeded answer) {
+    context.spendOnZones(answer.places().size());
+    Feed own = registry.own();
+    for (Control.Place place : answer.places()) {
+      Tails.Tail tail = own.tails.all().get(place.apex());
+      Listing listing = own.catalog.get(place.id());
+      if (listing != null) {
+        dropFollower(listing.apex(), island);
+      } else if (tail != null && place.equals(Control.Place.inTail(place.apex(), tail.last()))) {
+        dropTail(place.apex(), island);
+      }
+    }
+  }
+
+  /** Returns whether anything was kept for the island. */
+  public boolean dismiss(String island) {
+    return drop((_, each) -> each.equals(island));
+  }
+
+  /** Once an hour, drops what can serve nobody, and asks each island if it still needs the rest. */
+  public void review() {
+    long now = context.replica().time();
+    Feed own = registry.own();
+    if (!own.followers.beginReview(now / REVIEW_MS)) {
+      return;
+    }
+    context.ledger().suspended().stream()
+        .filter(apex -> !mayGoOn(apex))
+        .forEach(context.ledger()::dropSuspended);
+    own.followers.zones().stream()
+        .filter(apex -> !isHereOrAwaited(apex))
+        .forEach(apex -> own.followers.set(apex, Cursor.NONE, List.of()));
+    var _ =
+        drop(
+            (apex, island) ->
+                !registry.topology().isIsland(island) || (isOurs(apex) && !isHereOrAwaited(apex)));
+    SortedMap<String, List<Control.Place>> byIsland = new TreeMap<>();
+    for (Control.Place place : kept()) {
+      (place.id() == Control.Place.UNLISTED
+              ? requireNonNull(own.tails.all().get(place.apex())).islands().keySet()
+              : own.followers.of(place.apex()))
+          .forEach(island -> byIsland.computeIfAbsent(island, _ -> new ArrayList<>()).add(place));
+    }
+    byIsland.forEach(
+        (island, places) -> {
+          // Questions would otherwise pile up through a blackout.
+          if (now
+                  - context
+                      .transport()
+                      .unacknowledgedSince(island, Transport.Channel.CONTROL)
+                      .orElse(now)
+              < REVIEW_MS) {
+            context.send(island, own.origin, places.stream(), Control.Keeping::new);
+          }
+        });
+  }
+
+  private boolean isHereOrAwaited(Name apex) {
+    Zone zone = context.zone(apex);
+    return (zone != null && context.isHeldByDeed(zone))
+        || registry.tenures.awaited().containsKey(apex);
+  }
+
+  /** Whether a copy may still come that goes on from the history of a replica which has moved. */
+  private boolean mayGoOn(Name apex) {
+    String holder = registry.topology().owner(apex);
+    Feed feed = holder == null ? null : registry.feeds.get(holder);
+    return feed != null
+        && feed.wants(apex)
+        && (feed.catalog.get(apex) != null
+            || !feed.listed()
+            || !registry.claims.speaksFor(feed, apex));
+  }
+
+  /** Drops the tails and followers that pass a test of apex and island. Returns whether any did. */
+  private boolean drop(BiPredicate<Name, String> spent) {
+    Feed own = registry.own();
+    boolean any = false;
+    for (var tail : new TreeMap<>(own.tails.all()).entrySet()) {
+      for (String island : List.copyOf(tail.getValue().islands().keySet())) {
+        if (spent.test(tail.getKey(), island)) {
+          dropTail(tail.getKey(), island);
+          any = true;
+        }
+      }
+    }
+    for (Name apex : own.followers.zones()) {
+      for (String island : own.followers.of(apex)) {
+        if (spent.test(apex, island)) {
+          dropFollower(apex, island);
+          any = true;
+        }
+      }
+    }
+    return any;
+  }
+
+  private void dropFollower(Name apex, String island) {
+    Feed own = registry.own();
+    own.dropFollower(apex, island);
+    Listing listing = own.catalog.get(apex);
+    if (listing != null) {
+      own.touched.add(listing.id());
+    }
+  }
+
+  private void dropTail(Name apex, String island) {
+    if (registry.own().tails.remove(apex, island)) {
+      new TailSteps(context).delete(apex);
+    }
+  }
+}

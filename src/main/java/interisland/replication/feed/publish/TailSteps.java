@@ -1,0 +1,99 @@
+package interisland.replication.feed.publish;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Page;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.replication.feed.state.Tails;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Zone;
+import interisland.zone.delta.DeltaCodec;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
+import java.util.List;
+
+/**
+ * The stored transactions of the {@link Tails}. They outlive the zone and its history. The state
+ * loop owns it.
+ */
+record TailSteps(Context context) {
+  /**
+   * Some transactions, or one piece. See {@link TailPart}.
+   *
+   * @param chain empty for a piece
+   */
+  private record Row(long after, int pieces, byte[] chain, List<byte[]> scripts) {}
+
+  /** Copies a zone's history from a sequence on. */
+  void copy(Zone zone, long from) {
+    Ledger ledger = context.ledger();
+    Name apex = zone.apex();
+    for (long after = from; after < zone.head().sequence(); ) {
+      List<Step> steps = ledger.history(apex, after, FeedSender.SEGMENT_BYTES);
+      long last = steps.getLast().sequence();
+      int pieces = steps.getLast().pieces();
+      for (int index = 0; index < pieces; index++) {
+        byte[] script = requireNonNull(ledger.piece(apex, last, index)).script();
+        put(apex, last, new Row(after, index, new byte[0], List.of(script)));
+      }
+      put(
+          apex,
+          last,
+          new Row(
+              after,
+              pieces,
+              ledger.headAt(apex, last).chain(),
+              steps.stream().map(Step::script).toList()));
+      after = last;
+    }
+  }
+
+  /** The part that follows what was sent, or the end if none does. */
+  TailPart next(Name apex, Tails.Sent sent) {
+    long after = sent.sequence();
+    List<Page.Row> found =
+        Page.read(
+                context.store(),
+                key(apex, after + 1, sent.pieces()),
+                Store.after(prefix(apex).toBytes()),
+                1)
+            .rows();
+    Row row = found.isEmpty() ? null : Cbor.decode(found.getFirst().value(), Row.class);
+    if (row == null || row.after() > after) {
+      return TailPart.end(apex, after);
+    }
+    List<DeltaCodec.Scripted> steps =
+        row.scripts().stream()
+            .skip(after - row.after())
+            .<DeltaCodec.Scripted>map(script -> () -> script)
+            .toList();
+    return new TailPart(
+        apex,
+        after,
+        row.pieces(),
+        row.chain().length == 0 ? 0 : steps.size(),
+        row.chain(),
+        DeltaCodec.encode(steps));
+  }
+
+  void delete(Name apex) {
+    context.store().deletePrefix(prefix(apex).toBytes());
+  }
+
+  private void put(Name apex, long last, Row row) {
+    context.store().put(key(apex, last, row.pieces()), Cbor.encode(row));
+  }
+
+  private static byte[] key(Name apex, long last, int pieces) {
+    return prefix(apex).u64(last).u32(pieces).toBytes();
+  }
+
+  private static ByteWriter prefix(Name apex) {
+    return FeedTable.TAIL_STEPS.key().raw(apex.wire());
+  }
+}

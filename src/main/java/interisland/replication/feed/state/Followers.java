@@ -1,0 +1,68 @@
+package interisland.replication.feed.state;
+
+import interisland.dns.Name;
+import interisland.replication.feed.wire.Cursor;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * An own zone's <em>followers</em>: the islands that held it whole before it was last listed here,
+ * and have yet to take it up again.
+ */
+public final class Followers {
+  /**
+   * One zone's followers.
+   *
+   * @param first the sequence at which the zone was listed, or {@link Cursor#NONE} while it is not
+   */
+  public record Waiting(long first, SortedSet<String> islands) {}
+
+  private final FeedRow row;
+
+  public Followers(FeedRow row) {
+    this.row = row;
+  }
+
+  public List<Name> zones() {
+    return List.copyOf(row.followers.keySet());
+  }
+
+  public List<String> of(Name apex) {
+    Waiting waiting = row.followers.get(apex);
+    return waiting == null ? List.of() : List.copyOf(waiting.islands());
+  }
+
+  /** The sequence from which the followers need the zone, or {@link Cursor#NONE}. */
+  public long first(Name apex) {
+    Waiting waiting = row.followers.get(apex);
+    return waiting == null ? Cursor.NONE : waiting.first();
+  }
+
+  public void set(Name apex, long first, Collection<String> islands) {
+    if (islands.isEmpty()) {
+      row.followers.remove(apex);
+    } else {
+      row.followers.put(apex, new Waiting(first, new TreeSet<>(islands)));
+    }
+  }
+
+  /** Returns whether that was the zone's last follower. */
+  public boolean remove(Name apex, String island) {
+    Waiting waiting = row.followers.get(apex);
+    boolean last =
+        waiting != null && waiting.islands().remove(island) && waiting.islands().isEmpty();
+    if (last) {
+      row.followers.remove(apex);
+    }
+    return last;
+  }
+
+  /** Returns whether this is the hour's first call. */
+  public boolean beginReview(long hour) {
+    boolean due = row.reviewedHour != hour;
+    row.reviewedHour = hour;
+    return due;
+  }
+}

@@ -1,0 +1,82 @@
+package interisland.replication.feed.state;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.replication.feed.wire.Cursor;
+import java.util.Collections;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The islands that lacked transactions of an own zone when it left the list. */
+public final class Tails {
+  /** What an island has been sent: all up to a sequence, and so many pieces of the next. */
+  public record Sent(long sequence, int pieces) {
+    public static final Sent UNASKED = new Sent(Cursor.NONE, 0);
+  }
+
+  /** The sequence at which a zone left, and the islands that may still ask. */
+  public record Tail(long last, SortedMap<String, Sent> islands) {}
+
+  private final FeedRow row;
+
+  public Tails(FeedRow row) {
+    this.row = row;
+  }
+
+  /** A live view, only for reading. */
+  public SortedMap<Name, Tail> all() {
+    return Collections.unmodifiableSortedMap(row.tails);
+  }
+
+  /** Begins a zone's tail, or makes it longer. */
+  public void extend(Name apex, long last, Set<String> islands) {
+    Tail old = row.tails.get(apex);
+    Tail tail = new Tail(last, old == null ? new TreeMap<>() : old.islands());
+    islands.forEach(island -> tail.islands().putIfAbsent(island, Sent.UNASKED));
+    row.tails.put(apex, tail);
+  }
+
+  /** Null unless the zone has a tail for that island. */
+  public @Nullable Sent sent(Name apex, String island) {
+    Tail tail = row.tails.get(apex);
+    return tail == null ? null : tail.islands().get(island);
+  }
+
+  public void noteSent(Name apex, String island, Sent sent) {
+    requireNonNull(row.tails.get(apex)).islands().put(island, sent);
+  }
+
+  /** By island, the tails that are being sent. It is a live view, only for reading. */
+  public SortedMap<String, SortedSet<Name>> due() {
+    return Collections.unmodifiableSortedMap(row.tailsDue);
+  }
+
+  /** Returns false if the tail is being sent already. */
+  public boolean beginSending(Name apex, String island) {
+    return row.tailsDue.computeIfAbsent(island, _ -> new TreeSet<>()).add(apex);
+  }
+
+  public void endSending(Name apex, String island) {
+    SortedSet<Name> due = row.tailsDue.get(island);
+    if (due != null && due.remove(apex) && due.isEmpty()) {
+      row.tailsDue.remove(island);
+    }
+  }
+
+  /** Takes an island off a tail, and returns whether that has ended the tail. */
+  public boolean remove(Name apex, String island) {
+    endSending(apex, island);
+    Tail tail = row.tails.get(apex);
+    boolean ends =
+        tail != null && tail.islands().remove(island) != null && tail.islands().isEmpty();
+    if (ends) {
+      row.tails.remove(apex);
+    }
+    return ends;
+  }
+}

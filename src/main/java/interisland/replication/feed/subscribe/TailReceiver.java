@@ -1,0 +1,191 @@
+package interisland.replication.feed.subscribe;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Zone;
+import interisland.zone.delta.DeltaCodec;
+import interisland.zone.delta.ScriptReader;
+import interisland.zone.journal.Draft;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a whole replica that has left the list up to the version that left, before it is given up
+ * or replaced. See {@link interisland.replication.feed.publish.Partings}. It runs only while a
+ * command is applied.
+ */
+public record TailReceiver(Context context, Registry registry, Replicas replicas) {
+  private static final int MAX_MESSAGE_BYTES = 48 << 20;
+
+  /** At the end of a log entry, asks for the tails of the draining replicas. */
+  public void ask(Feed feed) {
+    if (feed.forks.draining().isEmpty()
+        || feed.incoming.isUnderWay()
+        || !registry.topology().isIsland(feed.origin)
+        || !feed.inquiries.askTails(ForgottenZones.questionAbout(feed, List.of()))) {
+      return;
+    }
+    List<Control.Place> places = new ArrayList<>();
+    for (Name apex : List.copyOf(feed.forks.draining())) {
+      Zone zone = draining(feed, apex);
+      if (zone != null) {
+        places.add(Control.Place.inTail(apex, zone.head().sequence()));
+      }
+    }
+    context.send(feed.origin, feed.origin, places.stream(), Control.AskTails::new);
+  }
+
+  public void read(String origin, FeedEnvelope envelope) {
+    Feed feed = registry.find(origin);
+    byte[] message = feed == null ? null : join(origin, envelope);
+    if (feed == null || message == null) {
+      return;
+    }
+    TailPart part = TailPart.decode(message);
+    if (feed.incoming.isUnderWay()) {
+      feed.inquiries.resetTails(); // the question is repeated once the long list has been taken
+      return;
+    }
+    Zone zone = draining(feed, part.apex());
+    if (zone == null || zone.head().sequence() != part.after()) {
+      return;
+    }
+    if (part.isEnd()) {
+      context.spendOnZones(1);
+      release(feed, part.apex());
+      context.send(
+          origin,
+          origin,
+          Stream.of(Control.Place.inTail(part.apex(), part.after())),
+          Control.Unneeded::new);
+    } else if (!apply(part)) {
+      var _ = feed.forks.endDraining(part.apex());
+    }
+  }
+
+  /** The whole message, once its last envelope has come. */
+  private byte @Nullable [] join(String origin, FeedEnvelope envelope) {
+    byte[] key = FeedTable.TAIL_MESSAGES.key(origin).toBytes();
+    byte[] stored = context.store().get(key);
+    if (stored != null) {
+      context.store().delete(key);
+    }
+    byte[] before = stored == null || envelope.after() == 0 ? new byte[0] : stored;
+    if (before.length != envelope.after() || before.length > MAX_MESSAGE_BYTES) {
+      return null;
+    }
+    byte[] message = new ByteWriter().raw(before).raw(envelope.body()).toBytes();
+    if (envelope.more()) {
+      context.store().put(key, message);
+      return null;
+    }
+    return message;
+  }
+
+  /** Returns false if the part does not fit the replica, which is then of another history. */
+  private boolean apply(TailPart part) {
+    context.transport().spend(Transport.WORK_A_COMMAND);
+    Ledger ledger = context.ledger();
+    Draft draft = ledger.draftForPart(part.apex(), part.pieces());
+    if (draft.pieces() != part.pieces()) {
+      return true; // a piece was lost, and the next question starts afresh
+    }
+    try {
+      ScriptReader encoded = DeltaCodec.open(part.encoded());
+      if (part.transactions() == 0) {
+        draft.applyEncodedPiece(encoded);
+      } else {
+        draft.applyEncoded(encoded, part.transactions());
+      }
+    } catch (MalformedException | Refusal _) {
+      return false;
+    }
+    if (part.transactions() == 0) {
+      ledger.stage(draft);
+      return true;
+    }
+    boolean fits = Arrays.equals(draft.head().chain(), part.chain());
+    if (fits) {
+      ledger.commit(draft);
+    }
+    return fits;
+  }
+
+  /** Stops waiting for the tails of these zones, and returns whether any was awaited. */
+  public boolean giveUp(Predicate<Name> chosen) {
+    boolean any = false;
+    for (Feed feed : List.copyOf(registry.feeds.values())) {
+      for (Name apex : feed.forks.draining().stream().filter(chosen).toList()) {
+        release(registry.follow(feed.origin), apex);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private void release(Feed feed, Name apex) {
+    new Doubts(context, registry, replicas)
+        .release(feed, requireNonNull(feed.forks.endDraining(apex)));
+  }
+
+  /** The draining replica. If a zone that has moved here has taken its place, it drains no more. */
+  private @Nullable Zone draining(Feed feed, Name apex) {
+    if (!feed.forks.draining().contains(apex)) {
+      return null;
+    }
+    Zone zone = whole(feed.origin, apex);
+    if (zone == null) {
+      feed.forks.replicaGone(apex);
+    }
+    return zone;
+  }
+
+  private @Nullable Zone whole(String origin, Name apex) {
+    Zone zone = context.zone(apex);
+    return zone != null && zone.whole() && zone.info().origin().equals(origin) ? zone : null;
+  }
+
+  /** Tells an origin which of the things that it keeps for this island are not needed. */
+  public void answer(String origin, Control.Keeping kept) {
+    context.spendOnZones(kept.places().size());
+    context.send(
+        origin,
+        origin,
+        kept.places().stream().filter(place -> !needs(origin, place)),
+        Control.Unneeded::new);
+  }
+
+  private boolean needs(String origin, Control.Place place) {
+    Name apex = place.apex();
+    if (place.id() == Control.Place.UNLISTED) {
+      Zone zone = whole(origin, apex);
+      return zone != null && zone.head().sequence() < place.sequence();
+    }
+    Feed feed = registry.feeds.get(origin);
+    boolean wanted =
+        ZonePattern.anyMatches(registry.settings.patterns, apex)
+            || (feed != null && feed.wants(apex));
+    return wanted
+        && (feed == null || feed.held(place.id()) == null)
+        && context.ledger().end(apex) != null;
+  }
+}

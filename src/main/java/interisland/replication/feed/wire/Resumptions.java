@@ -1,0 +1,42 @@
+package interisland.replication.feed.wire;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What an origin keeps so that subscribers skip no serial when a zone leaves its list or enters it.
+ * It travels with each list that adds or removes a zone, and is not signed.
+ *
+ * @param tails the sequence at which each zone left, if its last transactions can be asked for
+ * @param firstCopies the sequence at which each zone entered, if a copy of that version is kept
+ */
+public record Resumptions(SortedMap<Name, Long> tails, SortedMap<Name, Long> firstCopies) {
+  public static final Resumptions NONE =
+      new Resumptions(Collections.emptySortedMap(), Collections.emptySortedMap());
+
+  void write(ByteWriter out) {
+    if (!equals(NONE)) {
+      for (SortedMap<Name, Long> zones : List.of(tails, firstCopies)) {
+        out.varint(zones.size());
+        zones.forEach((apex, sequence) -> out.sized(apex.wire()).varint(sequence));
+      }
+    }
+  }
+
+  static Resumptions read(ByteReader in) {
+    return in.remaining() == 0 ? NONE : new Resumptions(zones(in), zones(in));
+  }
+
+  private static SortedMap<Name, Long> zones(ByteReader in) {
+    SortedMap<Name, Long> zones = new TreeMap<>();
+    for (int left = in.count(Catalog.MAX_ZONES); left > 0; left--) {
+      zones.put(Name.fromWire(in.sized()), in.varint());
+    }
+    return zones;
+  }
+}

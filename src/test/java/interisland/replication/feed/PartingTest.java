@@ -1,0 +1,346 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Page;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.registry.Papers;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Head;
+import interisland.zone.Zone;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subscriber applies every transaction of a zone that leaves its origin's list and goes on. */
+class PartingTest {
+  private static final String FARM = "farm.earth.";
+  private static final Name APEX = Name.of(FARM);
+
+  private Archipelago sea;
+  private Island earth;
+  private Island luna;
+  private Island mars;
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "10, 0", "10, 5"})
+  void aMoveSkipsNothing(int before, int after) {
+    startAndCutMarsOff();
+    edit(earth, before);
+    move(earth, luna);
+    edit(luna, after);
+    assertThat(earth.suffixes.outdatedZones()).as("the move waits for nobody").isEmpty();
+    sea.islands.values().forEach(Island::restart);
+
+    assertMarsGetsEverySerial(luna);
+    assertNothingIsKept();
+  }
+
+  @Test
+  void norDoesItLoseALargeTransaction() {
+    startAndCutMarsOff();
+    earth.edit(FARM);
+    earth.edit(FARM, 1, 30_000, 200);
+    earth.edit(FARM, 200, 20, 250);
+    assertThat(earth.ledger.history(APEX, 1, 1).getFirst().pieces()).isPositive();
+    move(earth, luna);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @Test
+  void norDoesAnotherIslandsRefillAtTheNewOrigin() {
+    startAndCutMarsOff();
+    move(earth, luna);
+    edit(luna, 3);
+    earth.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    sea.awaitEqual(FARM, luna, earth);
+    assertThat(earth.ledger.oldestSequence(APEX)).as("a newcomer starts at the head").isEqualTo(3);
+    earth.order(new FeedCommand.Refill(APEX));
+    luna.edit(FARM, 100, 100, 250);
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAHubThatHasGoneOn(boolean hubSubscribes) {
+    sea = new Archipelago("earth-luna", "earth-hub", "luna-hub", "hub-mars");
+    var _ = hubSubscribes ? sea.found("hub", FARM) : sea.found("hub");
+    foundAndCutMarsOff();
+    edit(earth, 4);
+    move(earth, luna);
+    edit(luna, 4);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aMoveThatIsCalledOffSkipsNothing(int times) {
+    startAndCutMarsOff();
+    for (int i = 0; i < times; i++) {
+      edit(earth, 5);
+      offer("luna");
+      offer("earth");
+    }
+    edit(earth, 5);
+
+    assertMarsGetsEverySerial(earth);
+    assertNothingIsKept();
+  }
+
+  @Test
+  void norDoesOneThatTheSubscriberSees() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    offer("luna");
+    reconnect();
+    cutMarsOff();
+    offer("earth");
+    edit(earth, 5);
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  @Test
+  void norDoesHidingAndPublishing() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    earth.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+    edit(earth, 5);
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  @Test
+  @KnownBug("second-move-skips-serials")
+  void norDoTwoMovesInOneBlackout() {
+    startAndCutMarsOff();
+    move(earth, luna);
+    edit(luna, 5);
+    move(luna, earth);
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  @Test
+  void aZoneThatStaysHiddenSendsNoTail() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    sea.network.sent.clear();
+    Control question =
+        new Control("earth", 0, new Control.AskTails(List.of(Control.Place.inTail(APEX, 0))));
+    mars.replica.entry(
+        () -> mars.transport.send("earth", Transport.Channel.CONTROL, question.encode()));
+
+    reconnect();
+
+    assertThat(mars.ledger.end(APEX)).isNull();
+    assertThat(sea.network.sent)
+        .filteredOn(PartingTest::isBulk)
+        .singleElement()
+        .matches(sent -> TailPart.decode(FeedEnvelope.decode(sent.bytes()).body()).isEnd());
+  }
+
+  @Test
+  void aRefillGivesUpATailThatDoesNotCome() {
+    loseTheTail();
+
+    mars.order(new FeedCommand.Refill(APEX));
+
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
+  @Test
+  void aLostTailIsAskedForAgain() {
+    loseTheTail();
+
+    sea.network.lost = _ -> false;
+    passAnHour();
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @Test
+  void aReplicaThatItsTailDoesNotFitIsAFork(@TempDir Path folder) {
+    startAndCutMarsOff();
+    reconnect();
+    earth.edit(FARM);
+    sea.run(70_000);
+    Runnable rollBack = earth.copyMemory(folder);
+    earth.edit(FARM);
+    sea.awaitEqual(FARM, earth, mars);
+    Head held = mars.zone(FARM).head();
+    cutMarsOff();
+    rollBack.run();
+    edit(earth, 3);
+    move(earth, luna);
+
+    reconnect();
+
+    assertThat(mars.zone(FARM).head()).isEqualTo(held);
+    assertThat(mars.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+  }
+
+  @Test
+  void nothingStaysForAnIslandThatHasUnsubscribed() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    move(earth, luna);
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(FARM)));
+
+    reconnect();
+    passAnHour();
+
+    assertNothingIsKept();
+  }
+
+  @Test
+  void norForOneThatIsDismissed() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    move(earth, luna);
+    assertThat(rows(earth, FeedTable.TAIL_STEPS)).isNotEmpty();
+    assertThat(rows(luna, FeedTable.FIRST_COPIES)).isNotEmpty();
+
+    earth.order(new FeedCommand.Dismiss("mars"));
+    luna.order(new FeedCommand.Dismiss("mars"));
+
+    assertNothingIsKept();
+  }
+
+  /** The papers as 0.5.0 writes and reads them. */
+  record EarlierPapers(boolean closed, List<ZonePattern> hidden, List<Papers.Apex> apexes) {}
+
+  @Test
+  void papersPassBetweenReleases() {
+    var earlier =
+        new EarlierPapers(
+            true, Archipelago.patterns(FARM), List.of(new Papers.Apex(APEX, null, null)));
+    var later =
+        new Papers(
+            true,
+            earlier.hidden(),
+            earlier.apexes(),
+            List.of(new Papers.Followed(APEX, 7, List.of("mars"))));
+
+    assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
+    assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))
+        .isEqualTo(new Papers(true, earlier.hidden(), earlier.apexes()));
+  }
+
+  private void loseTheTail() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    move(earth, luna);
+    sea.network.lost = PartingTest::isBulk;
+    reconnect();
+    mars.restart();
+    assertThat(mars.zone(FARM).info().origin()).isEqualTo("earth");
+    assertThat(mars.zone(FARM).info().withheld()).isTrue();
+  }
+
+  private static boolean isBulk(StreamMessage sent) {
+    return sent.channel() == Transport.Channel.COPY;
+  }
+
+  private void startAndCutMarsOff() {
+    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+    foundAndCutMarsOff();
+  }
+
+  private void foundAndCutMarsOff() {
+    earth = sea.found("earth");
+    luna = sea.found("luna");
+    mars = sea.found("mars", FARM);
+    earth.add(FARM, 3);
+    sea.awaitEqual(FARM, earth, mars);
+    sea.run(70_000);
+    cutMarsOff();
+  }
+
+  private void cutMarsOff() {
+    sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
+    sea.couriers.holdUp("mars");
+  }
+
+  private void reconnect() {
+    sea.network.open = (_, _) -> true;
+    sea.couriers.release("mars");
+    sea.run(130_000);
+  }
+
+  private void passAnHour() {
+    sea.skippedMs += 3_600_000;
+    sea.run(130_000);
+  }
+
+  private void edit(Island origin, int transactions) {
+    origin.edit(FARM, transactions, 1, 4);
+    sea.run(70_000);
+  }
+
+  private void offer(String taker) {
+    sea.offer(FARM, taker);
+    sea.run(70_000);
+  }
+
+  private void move(Island giver, Island taker) {
+    offer(taker.name);
+    Zone export = giver.zone(FARM);
+    taker.replica.entry(() -> taker.install(export));
+    sea.run(10_000);
+  }
+
+  private void assertMarsGetsEverySerial(Island origin) {
+    reconnect();
+    origin.edit(FARM);
+    sea.awaitEqual(FARM, origin, mars);
+    mars.restart();
+    List<Integer> serials =
+        LongStream.range(mars.ledger.oldestSequence(APEX), mars.zone(FARM).head().sequence())
+            .mapToObj(after -> Serials.of(mars.ledger.history(APEX, after, 1).getFirst().soa()))
+            .toList();
+    assertThat(serials)
+        .as("second-move-skips-serials")
+        .isEqualTo(IntStream.rangeClosed(2, Serials.of(origin.zone(FARM).soa())).boxed().toList());
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  private void assertNothingIsKept() {
+    for (Island island : sea.islands.values()) {
+      assertThat(rows(island, FeedTable.TAIL_STEPS)).isEmpty();
+      assertThat(rows(island, FeedTable.FIRST_COPIES)).isEmpty();
+      assertThat(island.ledger.suspended()).isEmpty();
+    }
+  }
+
+  private static List<Page.Row> rows(Island island, FeedTable table) {
+    island.restart();
+    List<Page.Row> rows = new ArrayList<>();
+    Page.walk(island.replica.state.store(), table.key().toBytes(), rows::add);
+    return rows;
+  }
+}
