@@ -97,6 +97,12 @@ final class FeedOrders {
         registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
 
     boolean awaited = new Partings(context, registry.get()).dismiss(island);
+    for (Feed feed : registry.get().all()) {
+      if (feed.wanted.forgetDeparted(island::equals)) {
+        registry.get().changed(feed.origin);
+        awaited = true;
+      }
+    }
     if (feeds.isEmpty() && !awaited) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,

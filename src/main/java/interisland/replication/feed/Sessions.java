@@ -323,6 +323,9 @@ final class Sessions implements Transport.Reader {
         || (state.suspended && StandIns.isNotice(control.session()))) {
       state.suspended = true;
       if (!keepHistory) {
+        if (!feed.own && !subscriber.isStandIn()) {
+          feed.wanted.noteDeparted(from, state.patterns);
+        }
         feed.dropSubscriber(from);
         registry.get().changed(feed.origin);
       }

@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
@@ -12,6 +13,8 @@ import interisland.zone.Head;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +53,50 @@ class HandoverTest {
   }
 
   @Test
+  void aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    Set<Integer> serials = new TreeSet<>(Set.of(Serials.of(hub.zone("earth").soa())));
+    hub.watch(
+        zones ->
+            zones.all().stream()
+                .filter(zone -> zone.whole() && zone.apex().equals(Name.of("earth")))
+                .forEach(zone -> serials.add(Serials.of(zone.soa()))));
+
+    sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
+    sea.run(130_000);
+    for (int i = 0; i < 3; i++) {
+      earth.edit("earth");
+      sea.awaitEqual("earth", earth, ceres);
+    }
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    sea.awaitEqual("earth", earth, hub, ceres);
+    assertThat(serials).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void aHubGivesAZoneUpIfTheIslandReturnsWithoutIt() {
+    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", "earth.");
+    sea.awaitEqual("earth", earth, hub, ceres);
+    sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
+    sea.run(130_000);
+    hub.restart();
+    ceres.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+    assertThat(hub.zone("earth").whole()).isTrue();
+
+    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
+    sea.run(130_000);
+
+    assertThat(hub.zone("earth").whole()).isFalse();
+  }
+
+  @Test
   void aHubThatHasGivenUpAZoneDoesNotMakeAReturningIslandSkip() {
     assertThat(copiedAfterAReturnToTheHub()).isEmpty();
   }
@@ -62,6 +109,8 @@ class HandoverTest {
     sea.awaitEqual("earth", earth, hub, ceres);
     sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
     sea.run(130_000);
+    hub.order(new FeedCommand.Dismiss("ceres"));
+    sea.run(10_000);
     assertThat(hub.zone("earth").whole()).isFalse();
     sea.network.open = (_, to) -> !to.equals("ceres");
     sea.run(70_000);

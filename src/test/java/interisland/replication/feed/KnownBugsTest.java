@@ -12,8 +12,6 @@ import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in feeds. Each test asserts what is right. */
@@ -39,32 +37,6 @@ class KnownBugsTest {
             .mapToLong(apex -> earth.ledger.historyBytes(apex, earth.ledger.oldestSequence(apex)))
             .sum();
     assertThat(kept >> 20).as("K113").isLessThanOrEqualTo(130);
-  }
-
-  @Test
-  @KnownBug("K14")
-  void aHubSkipsNoSerialWhenTheIslandBehindItLeavesAndReturns() {
-    Archipelago sea = new Archipelago("earth-hub", "hub-ceres");
-    Island earth = sea.found("earth");
-    Island hub = sea.found("hub");
-    Island ceres = sea.found("ceres", "earth.");
-    sea.awaitEqual("earth", earth, hub, ceres);
-    Set<Integer> serials = new TreeSet<>(Set.of(Serials.of(hub.zone("earth").soa())));
-    hub.watch(
-        zones ->
-            zones.all().stream()
-                .filter(zone -> zone.whole() && zone.apex().equals(Name.of("earth")))
-                .forEach(zone -> serials.add(Serials.of(zone.soa()))));
-
-    sea.replan(Archipelago.federation("earth-hub", "earth-ceres"));
-    sea.run(130_000);
-    for (int i = 0; i < 3; i++) {
-      earth.edit("earth");
-      sea.awaitEqual("earth", earth, ceres);
-    }
-    sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
-    sea.awaitEqual("earth", earth, hub, ceres);
-    assertThat(serials).as("K14").containsExactly(1, 2, 3, 4);
   }
 
   private static void replaceRecord(Island island, Name apex) {

@@ -325,12 +325,20 @@ public final class Registry {
     feed.keys.see(keys);
   }
 
+  private static boolean hasReturned(@Nullable FeedSubscriber subscriber) {
+    return subscriber != null && !subscriber.isStandIn();
+  }
+
   private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
     List<ZonePattern> patterns = new ArrayList<>(ours);
     patterns.addAll(feed.wanted.inherited());
+    var _ =
+        feed.wanted.forgetDeparted(
+            island -> !topology().isIsland(island) || hasReturned(feed.subscribers.get(island)));
+    feed.wanted.ofDeparted().forEach(patterns::add);
     String upstream = topology().upstream(feed.origin);
     feed.subscribers.values().stream()
-        .filter(subscriber -> !subscriber.island.equals(upstream))
+        .filter(subscriber -> !(subscriber.island.equals(upstream) && subscriber.isStandIn()))
         .forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
     Choice wanted = new Choice(patterns);
     if (wanted.patterns().equals(feed.wanted.patterns())) {

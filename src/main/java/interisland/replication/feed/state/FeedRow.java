@@ -52,6 +52,9 @@ public final class FeedRow {
   @JsonInclude(NON_EMPTY)
   List<ZonePattern> inherited = List.of();
 
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, List<ZonePattern>> departed = new TreeMap<>();
+
   @Nullable String upstream;
   long session;
   boolean open;

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Choice;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,5 +45,24 @@ public final class Wants {
 
   public void dropInherited() {
     row.inherited = List.of();
+  }
+
+  /**
+   * The patterns of the islands that have left this hub for another upstream. It goes on following
+   * their zones, as it would otherwise skip serials when they return.
+   */
+  public Stream<ZonePattern> ofDeparted() {
+    return row.departed.values().stream().flatMap(List::stream);
+  }
+
+  public void noteDeparted(String island, List<ZonePattern> patterns) {
+    if (!patterns.isEmpty()) {
+      row.departed.put(island, patterns);
+    }
+  }
+
+  /** Returns whether any departed island passed the test. */
+  public boolean forgetDeparted(Predicate<String> test) {
+    return row.departed.keySet().removeIf(test);
   }
 }
