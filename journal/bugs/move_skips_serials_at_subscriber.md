@@ -1,0 +1,11 @@
+# A move skips serials at a subscriber
+
+Found by the independent check of moves, with the script `move_skips_serials_at_subscriber`.
+
+**How it showed.** A zone took ten updates and moved while a subscriber's link was down. The subscriber went from serial 1 to 11 by a full copy.
+
+**Cause.** The zone's cursors went with its listing, and its history with the receipt. The new origin knew of no subscriber, so its own first updates were skipped too, even at a subscriber that had been current.
+
+**Fix and cost.** See [the decision](../subscribers-through-a-move.md).
+
+**Tests.** `PartingTest`, with large transactions, hubs, restarts, a lost tail and a fork. With `Partings` taken out of the heartbeat, 15 of its cases fail.
