@@ -227,11 +227,12 @@ final class FollowedZones {
       throw overtaken();
     }
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
-    if (old != null) {
-      serials.end(old);
-    }
-    serials.beginFollowing(copy, info);
     settle(apex);
+    if (old == null) {
+      serials.beginFollowing(copy, info);
+    } else {
+      serials.replaceFollowed(old, copy, info);
+    }
   }
 
   /** Returns the serial that the zone has reached. */
@@ -277,7 +278,11 @@ final class FollowedZones {
     if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       setInfo(advance.source(), advance.confirmedAt(), false);
     }
-    settle(apex);
+    if (advance.confirmedAt() == 0) {
+      dropUnfinished(apex);
+    } else {
+      settle(apex);
+    }
     return Serials.of(draft.soa());
   }
 
@@ -334,6 +339,10 @@ final class FollowedZones {
     unchecked.put(apex, null);
     rewound.put(apex, null);
     restored.put(apex, null);
+    dropUnfinished(apex);
+  }
+
+  private void dropUnfinished(Name apex) {
     if (copies.stored(apex) != null) {
       copies.drop(apex);
     }
