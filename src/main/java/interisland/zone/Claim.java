@@ -23,7 +23,9 @@ public record Claim(Name suffix, String island, State state) {
      */
     AREA,
     /** The name is in an area, but is known to be under no claim. */
-    VACANT
+    VACANT,
+    /** As {@link #LISTED}, but there may be zones below the suffix that are not known here. */
+    UNCHARTED
   }
 
   public Claim(Name suffix, String island, boolean listed) {
@@ -35,7 +37,7 @@ public record Claim(Name suffix, String island, State state) {
   }
 
   public boolean listed() {
-    return state == State.LISTED || state == State.MERGED;
+    return state == State.LISTED || state == State.MERGED || state == State.UNCHARTED;
   }
 
   public boolean awaited() {

@@ -19,7 +19,8 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
           Claim.State.AWAITED,
           Claim.State.MERGED,
           Claim.State.AREA,
-          Claim.State.VACANT);
+          Claim.State.VACANT,
+          Claim.State.UNCHARTED);
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());

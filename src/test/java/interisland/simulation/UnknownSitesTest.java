@@ -349,10 +349,37 @@ class UnknownSitesTest {
     order("hq", new Resume(List.of(), List.of(Name.of("late.hq.")), true));
 
     resolves("www.hq.");
-    assertThat(status("hq", "typo.hq.")).isEqualTo(Status.NXDOMAIN);
+    assertThat(status("hq", "typo.hq.")).isEqualTo(Status.MISS);
     watch("hq", "www.late.hq.");
     world.outside.schedule(20 * SECOND, this::reconnect);
     resolves("www.late.hq.");
+    assertThat(world.runUntil(() -> status("hq", "typo.hq.") == Status.NXDOMAIN, 10 * MINUTE))
+        .isTrue();
+  }
+
+  @Test
+  void aResumeThatDoesNotWaitDeniesNoNameOfAForgottenSite() {
+    start("hq.", "owner.fleet.");
+    forget("hq", "late.hq.");
+    order("hq", new Resume(List.of(), List.of(), true));
+    resolves("www.hq.");
+    watch("hq", "www.late.hq.");
+    world.outside.schedule(20 * SECOND, this::reconnect);
+    resolves("www.late.hq.");
+  }
+
+  @Test
+  void aNewLocalZoneDeniesNothingUntilItsSitesAreKnown() {
+    start("hq.", "owner.fleet.");
+    world.space.cutOff("asker", true);
+    add("asker", "fleet.", true);
+    watch("www.owner.fleet.");
+    assertThat(status("asker", "www.fleet.")).isEqualTo(Status.OK);
+
+    world.space.cutOff("asker", false);
+    world.run(5 * MINUTE);
+    assertThat(status("asker", "typo.fleet.")).isEqualTo(Status.NXDOMAIN);
+    resolves("www.owner.fleet.");
   }
 
   /** Restores an island from before a site's join, while only {@code asker} is in reach. */

@@ -54,6 +54,7 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.UnknownCuts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +147,7 @@ public final class Feeds implements StateModule<FeedCommand> {
           @Override
           public void replaced(Name apex) {
             registry().moves.replaced(apex);
-            registry().tenures.replaced(apex);
+            registry().tenures.replaced(apex).forEach(hiding::follow);
             publisher.replaced(registry().own(), apex);
           }
         });
@@ -328,16 +329,23 @@ public final class Feeds implements StateModule<FeedCommand> {
         && feed.catalog.get(apex) == null;
   }
 
-  /** See {@link Remnants#leaveUntilListed}. Call it while a command is applied. */
-  public void keepUntilListed(String origin, Name apex, long time) {
-    new Remnants(context, replicas).leaveUntilListed(registry().follow(origin), apex, time);
+  /** See {@link Remnants#toldOf}. Call it while a command is applied. */
+  public void toldOf(String origin, Name apex, long time) {
+    new Remnants(context, replicas).toldOf(registry().follow(origin), apex, time);
+  }
+
+  /** See {@link Remnants#toldGone}. Call it while a command is applied. */
+  public void toldGone(String origin, Name apex, long time) {
+    new Remnants(context, replicas).toldGone(registry().follow(origin), apex, time);
   }
 
   /** Whether the zone is in the list of the island that it belongs to, or has left a remnant. */
   public boolean isListed(Name apex) {
     String origin = registry().topology().owner(apex);
     Feed feed = origin == null ? null : registry().feeds.get(origin);
-    return feed != null && (feed.catalog.get(apex) != null || feed.remnants.has(apex));
+    Zone zone = context.zone(apex);
+    boolean empty = zone != null && zone.size() == 0;
+    return feed != null && (feed.catalog.get(apex) != null || (empty && feed.remnants.has(apex)));
   }
 
   /** Whether an island has confirmed, itself or through a hub, that it holds an own zone whole. */
@@ -394,7 +402,9 @@ public final class Feeds implements StateModule<FeedCommand> {
   public boolean isClosed(Name name) {
     Tenures tenures = registry().tenures;
     return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
-        || tenures.isAwaited(name);
+        || tenures.isAwaited(name)
+        || (context.directory().awaitsJoins()
+            && UnknownCuts.doubtedZone(context.editor().snapshot(), name) != null);
   }
 
   /** A number that changes whenever {@link #isClosed} may have changed for any name. */

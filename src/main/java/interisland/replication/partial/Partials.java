@@ -226,8 +226,12 @@ public final class Partials implements StateModule<PartialCommand> {
     }
     if (Misses.isAwaited(zones, anchor)) {
       Claim claim = Objects.requireNonNull(zones.claim(anchor));
-      lists.inquire(claim.suffixToSettle(anchor));
-      if (claim.state() != Claim.State.AREA) {
+      boolean area = claim.state() == Claim.State.AREA;
+      // All the sites of an area under a local zone have been asked for.
+      if (!Misses.awaitsCuts(zones, anchor) || (claim.awaited() && !area)) {
+        lists.inquire(claim.suffixToSettle(anchor));
+      }
+      if (!area) {
         lists.follow(island);
       }
       return new Fetch(island);

@@ -469,7 +469,8 @@ final class Walk {
   private @Nullable Status read(
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
-    if (kind == null) {
+    if (kind == null
+        || (kind == Kind.ABSENT && UnknownCuts.mayHide(zones, zone, link.name, link.length))) {
       return Status.MISS;
     }
     note(zone, link);

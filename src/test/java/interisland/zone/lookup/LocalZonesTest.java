@@ -13,7 +13,7 @@ import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 class LocalZonesTest {
-  private static final Claim ALL = new Claim(Name.ROOT, "earth", false);
+  private static final Claim ALL = new Claim(Name.ROOT, "earth", true);
 
   private final Rig rig = new Rig();
 
@@ -36,7 +36,7 @@ class LocalZonesTest {
         "1.0.0.d.f.ip6.arpa.",
         "1.0.8.e.f.ip6.arpa."
       })
-  void aPrivateNameIsDeniedHereBeforeAndAfterTheRootIsListed(String name) {
+  void aPrivateNameIsDeniedHereWithOrWithoutARootZone(String name) {
     assertThat(rig.ask(name, "PTR").getRcode()).isEqualTo(Rcode.NXDOMAIN);
     rig.tables.installPartial(Name.ROOT, Rig.INFO, Rig.HEAD);
     assertThat(rig.ask(name, "PTR").getRcode()).isEqualTo(Rcode.NXDOMAIN);
@@ -56,7 +56,10 @@ class LocalZonesTest {
 
   @Test
   void publicNamesAndThoseThatAnIslandHasByNameAreMisses() {
-    rig.tables.setClaims(List.of(ALL, new Claim(Name.of("1.10.in-addr.arpa."), "luna", false)));
+    rig.tables.setClaims(
+        List.of(
+            new Claim(Name.ROOT, "earth", false),
+            new Claim(Name.of("1.10.in-addr.arpa."), "luna", false)));
     rig.tables.installPartial(Name.of("home.arpa."), Rig.INFO, Rig.HEAD);
     assertThat(
             List.of(

@@ -23,6 +23,7 @@ import interisland.replication.feed.state.Recovery;
 import interisland.replication.feed.state.Refills;
 import interisland.replication.feed.state.RemnantList;
 import interisland.replication.feed.state.ReplacedNames;
+import interisland.replication.feed.state.SeamList;
 import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.state.UpstreamSession;
 import interisland.replication.feed.state.Wants;
@@ -62,6 +63,7 @@ public final class Feed {
   public final IncomingList incoming;
   public final OwnList ownList;
   public final RemnantList remnants;
+  public final SeamList seams;
   public final Wants wanted;
   public final UpstreamSession session;
   public final Lanes lanes;
@@ -119,6 +121,7 @@ public final class Feed {
     incoming = new IncomingList(row);
     ownList = new OwnList(row);
     remnants = new RemnantList(row);
+    seams = new SeamList(row);
     wanted = new Wants(row);
     session = new UpstreamSession(row);
     lanes = new Lanes(row);

@@ -156,8 +156,8 @@ public record Giving(Context context, Registry registry) {
     return above != null
         && above.whole()
         && isCurrent(above)
-        && Objects.equals(deeds.of(above.apex()), deeds.of(suffix))
-        && (alone || requireNonNull(above.verdict(suffix)).kind() != Verdict.Kind.ABSENT);
+        && ((alone && Objects.equals(deeds.of(above.apex()), deeds.of(suffix)))
+            || requireNonNull(above.verdict(suffix)).kind() != Verdict.Kind.ABSENT);
   }
 
   private boolean isCurrent(Zone zone) {

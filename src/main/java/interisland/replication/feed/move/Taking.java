@@ -119,10 +119,15 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       if (!deed.giver().equals(Deed.NOBODY)) {
         tenures.awaitPapers(suffix);
       }
-      if (old != null && !deed.giver().equals(Deed.NOBODY)) {
+      if (old != null && (!deed.giver().equals(Deed.NOBODY) || isFromLivingIsland(old))) {
         await(Papers.unknown(suffix).apexes().getFirst(), false);
       }
     }
+  }
+
+  /** Whether the last holder may still have zones under the suffix, though it signed no deed. */
+  private boolean isFromLivingIsland(Deed old) {
+    return !old.holder().equals(context.island()) && registry.topology().isIsland(old.holder());
   }
 
   /** Has an awaited zone go on from the giver's sequence, for the islands that held it whole. */

@@ -306,6 +306,7 @@ public final class FeedSender {
     Timeline.News timeline = feed.timeline.since(listSent);
     ListedDeeds deeds = feed.deeds.since(listSent);
     Resumptions resumptions = feed.heartbeat.resumptions();
+    var seams = feed.seams.since(listSent, feed.catalog);
     SignedHeartbeat beat = feed.heartbeat.signed();
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -322,7 +323,8 @@ public final class FeedSender {
               delisted,
               timeline,
               deeds,
-              resumptions);
+              resumptions,
+              seams);
         });
   }
 

@@ -16,6 +16,7 @@ import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -39,6 +40,9 @@ public final class Publisher {
    */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
+  /** Whether a root or {@code arpa} zone changed in this log entry, perhaps under a suffix. */
+  private boolean catchAllChanged;
+
   private final Predicate<Name> hidden;
 
   private final Supplier<Tenures> tenures;
@@ -61,6 +65,7 @@ public final class Publisher {
   /** A full disk can cut a log entry short, and what it had noted is then no part of the state. */
   public void reload() {
     stamper.reload();
+    catchAllChanged = false;
     replaced.clear();
     unreleased.clear();
   }
@@ -130,6 +135,7 @@ public final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.ownList.outdate(listing.id());
       own.touched.add(listing.id());
+      catchAllChanged |= listing.shape().whole() && LocalZones.CATCH_ALLS.contains(apex);
     } else if (staysHome(apex)) {
       unreleased.add(apex);
     } else {
@@ -159,7 +165,10 @@ public final class Publisher {
     unreleased.clear();
     if (!replaced.isEmpty() || own.epoch() != context.replica().epoch() || stamper.hasBegunRun()) {
       beat(own);
+    } else if (catchAllChanged) {
+      listDeeds(own);
     }
+    catchAllChanged = false;
     stamper.finishEntry();
   }
 
@@ -206,7 +215,9 @@ public final class Publisher {
     partings.get().beforeListing(change);
     long number = own.heartbeat.signed().number() + 1;
     Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
+    ListedDeeds deedsBefore = own.deeds.get();
     var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
+    new Seaming(context, own, hidden).beforeListing(change, deedsBefore);
     byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.deeds.get());
     byte[] root = own.timeline.rootWith(listRoot, news);
     own.timeline.take(

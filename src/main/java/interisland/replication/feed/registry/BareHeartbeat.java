@@ -67,6 +67,7 @@ public final class BareHeartbeat {
         && bulletin.entries().isEmpty()
         && bulletin.delisted().isEmpty()
         && bulletin.timeline() == null
+        && bulletin.seams().isEmpty()
         && bulletin.deeds() == null;
   }
 }

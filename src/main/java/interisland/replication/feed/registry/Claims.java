@@ -8,10 +8,12 @@ import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.UnknownCuts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -125,34 +127,50 @@ public final class Claims {
               || wereAreas.contains(name)
               || (registry.topology().federation.excerpt() != null
                   && isAwaitedFromAnother(after, name));
-      if (wakes && context.zone(name) == null) {
+      if ((wakes && context.zone(name) == null) || (was != null && heldBackDenials(was))) {
         listener.zoneChanged(name);
+      }
+      if (was != null && isOurs(was) && was.state() == Claim.State.UNCHARTED) {
+        registry.tenures.changed(); // requests for absent names were parked
       }
       if (isOurs(was) || isOurs(after.claim(name))) {
         listener.hidingChanged(name); // a zone of ours above it may now say more or less
       }
     }
+    context
+        .suffixes()
+        .local()
+        .all()
+        .filter(
+            apex -> changed.stream().anyMatch(name -> name.isWithin(apex) || apex.isWithin(name)))
+        .forEach(listener::zoneChanged);
+  }
+
+  /** Whether names outside local zones may have missed for {@link UnknownCuts} under a claim. */
+  private static boolean heldBackDenials(Claim claim) {
+    return claim.state() == Claim.State.UNCHARTED
+        || (!claim.listed() && LocalZones.CATCH_ALLS.contains(claim.suffix()));
   }
 
   /**
-   * A local zone ends at each suffix below it. An excerpt shows those only as marks in their
-   * holder's list, which go when that suffix moves, so the sites are asked for too. Nobody is told
-   * the local zone's name.
+   * A local zone ends at each zone and suffix below it, so its holder's list is followed. An
+   * excerpt shows sites only as marks in that list, which go when that suffix moves, so the sites
+   * are asked for too. Nobody is told the local zone's name.
    */
   private void seekSitesBelowLocalZones(Collection<Claim> claims) {
     FeedTopology topology = registry.topology();
-    if (topology.federation.excerpt() == null) {
-      return;
-    }
     for (Name apex : context.suffixes().local().all().toList()) {
       String holder = topology.owner(apex);
       if (holder != null && !registry.feeds.containsKey(holder)) {
         registry.follow(holder);
       }
+      if (topology.federation.excerpt() == null) {
+        continue;
+      }
       claims.stream()
           .filter(claim -> claim.state() == Claim.State.AWAITED)
           .map(Claim::suffix)
-          .filter(suffix -> suffix.isWithin(apex) && !suffix.equals(apex))
+          .filter(suffix -> suffix.isWithin(apex) != apex.isWithin(suffix))
           .sorted()
           .forEach(context.directory()::inquire);
     }
@@ -185,6 +203,7 @@ public final class Claims {
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
     for (Feed feed : registry.feeds.values()) {
+      bounds.addAll(feed.seams.uncharted());
       ListedDeeds listed = feed.deeds.get();
       if (!feed.own && listed != null) {
         listed.entries().keySet().stream()
@@ -241,7 +260,10 @@ public final class Claims {
     if (holder.equals(context.island())) {
       return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsResume(name)
           ? Claim.awaited(name, holder)
-          : new Claim(name, holder, true);
+          : new Claim(
+              name,
+              holder,
+              context.directory().awaitsJoins() ? Claim.State.UNCHARTED : Claim.State.LISTED);
     }
     if (registry.tenures.state.unlisted.contains(name)) {
       return Claim.awaited(name, holder);
@@ -253,6 +275,11 @@ public final class Claims {
     boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
     if (entering || !speaksFor(feed, name)) {
       return Claim.awaited(name, holder);
+    }
+    // One mark stands for all that is closed below it.
+    Listing listing = feed.catalog.get(name);
+    if ((listing != null && listing.hasMoved()) || feed.seams.uncharted().contains(name)) {
+      return new Claim(name, holder, Claim.State.UNCHARTED);
     }
     ListedDeeds listed = feed.deeds.get();
     boolean merged = listed != null && listed.isMerged(name);
@@ -267,7 +294,8 @@ public final class Claims {
   private boolean isInner(Claim claim, @Nullable Claim above) {
     if (above == null
         || !claim.listed()
-        || !above.listed()
+        || (claim.state() == Claim.State.UNCHARTED && !isOurs(claim))
+        || !(above.listed() || registry.tenures.awaited().containsKey(above.suffix()))
         || !claim.island().equals(above.island())) {
       return false;
     }

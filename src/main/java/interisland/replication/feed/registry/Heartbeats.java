@@ -9,6 +9,7 @@ import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Holding;
+import interisland.replication.feed.state.Intake;
 import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
@@ -260,13 +261,23 @@ public final class Heartbeats {
       }
       return false;
     }
+    Remnants remnants = new Remnants(context, replicas);
+    if (successor == null && !newEpoch && remnants.outlasts(feed, apex, listTime(feed))) {
+      return false;
+    }
     if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
       replicas.remove(feed, apex);
     }
     if (successor == null) {
-      new Remnants(context, replicas).leave(feed, old, newEpoch);
+      remnants.leave(feed, old, newEpoch);
     }
     return context.zone(apex) == null;
+  }
+
+  /** When the list that is being taken was made, by its origin's clock. */
+  private static long listTime(Feed feed) {
+    Intake intake = feed.incoming.intake();
+    return intake == null ? feed.heartbeat.time() : requireNonNull(intake.beat).time();
   }
 
   private void show(Feed feed, List<Listing> added, List<Listing> moved) {

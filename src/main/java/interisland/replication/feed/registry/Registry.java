@@ -97,6 +97,9 @@ public final class Registry {
   /** With {@link #inEntry}, every feed that has a withdrawn replica. */
   private final SortedMap<String, Feed> withWithdrawn = new TreeMap<>();
 
+  /** Likewise, every feed whose remnants {@linkplain Remnants#needsReview need review}. */
+  private final SortedMap<String, Feed> withRemnants = new TreeMap<>();
+
   private Choice hidden;
   private final Context context;
   private final Serving serving;
@@ -134,6 +137,7 @@ public final class Registry {
             });
     rows.forEach((origin, row) -> feeds.put(origin, new Feed(context, lineages, origin, row)));
     withWithdrawn.putAll(feeds);
+    withRemnants.putAll(feeds);
     tenures = new Tenures(context, this, settings.tenures);
     claims = new Claims(context, this, listener);
     moves = new Moves(context, this, listener);
@@ -180,6 +184,7 @@ public final class Registry {
     List<Feed> changed = List.copyOf(inEntry.values());
     unsaved.putAll(inEntry);
     withWithdrawn.putAll(inEntry);
+    withRemnants.putAll(inEntry);
     inEntry.clear();
     return changed;
   }
@@ -229,7 +234,19 @@ public final class Registry {
       reconcileFeeds(replicas);
     }
     dropUnwanted(replicas);
+    followRemnants(new Remnants(context, replicas));
     claims.review(replicas, serving); // a replica that nobody wants now may have freed a place
+  }
+
+  /** Replies and own zones also bear on remnants, so every log entry has them reviewed. */
+  private void followRemnants(Remnants remnants) {
+    withRemnants.putAll(inEntry);
+    withRemnants.values().removeIf(feed -> !remnants.needsReview(feed));
+    for (String origin : withRemnants.keySet()) {
+      if (remnants.reviewUncharted(follow(origin))) {
+        claims.reviewSoon();
+      }
+    }
   }
 
   /**
@@ -273,13 +290,19 @@ public final class Registry {
   public void watchSites() {
     Excerpt excerpt = topology().federation.excerpt();
     if (excerpt != null) {
-      Stream<Name> covered =
+      // The answer for an area's wildcard comes with its sites, and stands for them from then on.
+      List<ZonePattern> covered =
           excerpt.areas().stream()
-              .filter(area -> context.suffixes().local().all().anyMatch(area::isWithin));
+              .map(ZonePattern::below)
+              .filter(
+                  sites ->
+                      context.directory().answered().contains(sites.name())
+                          || context.suffixes().local().all().anyMatch(sites.base()::isWithin))
+              .toList();
       context
           .directory()
-          .watch(
-              Stream.concat(settings.patterns.stream(), covered.map(ZonePattern::below)).toList());
+          .watch(Stream.concat(settings.patterns.stream(), covered.stream()).toList());
+      covered.stream().map(ZonePattern::name).forEach(context.directory()::inquire);
     }
   }
 

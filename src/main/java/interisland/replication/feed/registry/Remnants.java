@@ -1,20 +1,28 @@
 package interisland.replication.feed.registry;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.federation.Deeds;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.ToldList;
 import interisland.replication.feed.state.RemnantList.Heir;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Seam;
 import interisland.zone.Zone;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zone list travels ahead of the transactions. When it drops a zone, the zone above takes over
- * its names, but the replica of that may still be from before it had them. The dropped zone then
- * leaves a <em>remnant</em>: an empty partial replica, in which every name misses, until the zone
- * above has caught up with that list. It runs only while a command is applied.
+ * Lists, transactions and replies travel apart. When a cut ends, the zone above takes over its
+ * names, but the replica of that may still be from before it had them. The cut then has a
+ * <em>remnant</em>: an empty partial replica, in which every name misses, until the zone above has
+ * caught up. An island leaves one where it sees a cut end, and at each {@link Seam}. A replica that
+ * only replies have told of counts as one too, so it goes by the same rule. It runs only while a
+ * command is applied.
  */
 public record Remnants(Context context, Replicas replicas) {
   private static final int FEW = 64;
@@ -22,27 +30,58 @@ public record Remnants(Context context, Replicas replicas) {
   /** Leaves a remnant if one is needed. Call it once a delisted zone's replica has been removed. */
   public void leave(Feed feed, Listing gone, boolean newEpoch) {
     Name apex = gone.apex();
-    if (context.zone(apex) != null
-        || !replicas.isEntitled(feed, apex)
-        || (newEpoch && !hasWholeZoneAbove(feed, apex))) {
+    context.store().delete(replyKey(feed, apex));
+    if (!isFree(feed, apex) || (newEpoch && !hasWholeZoneAbove(feed, apex))) {
       return;
     }
-    Heir heir =
-        feed.incoming.isUnderWay() ? Heir.UNKNOWN : awaited(context, feed, apex, Heir.UNKNOWN);
+    Heir heir = feed.incoming.isUnderWay() ? Heir.UNKNOWN : awaited(feed, apex, Heir.UNKNOWN);
     if (heir != null) {
       feed.remnants.add(apex, heir);
       replicas.makePartial(feed, gone, 0);
     }
   }
 
+  private boolean isFree(Feed feed, Name apex) {
+    return context.zone(apex) == null && replicas.isEntitled(feed, apex);
+  }
+
   /**
-   * Makes a remnant of an emptied replica whose zone only replies have told of. The list here is
-   * older than that zone, and would deny its names.
+   * Notes that a reply has told of a zone, so that no older list ends it.
    *
-   * @param time when the origin still had the zone, by the clock that also dates its lists
+   * @param time of the reply, by the clock that also dates the origin's lists
    */
-  public void leaveUntilListed(Feed feed, Name apex, long time) {
-    feed.remnants.add(apex, Heir.listAfter(time));
+  public void toldOf(Feed feed, Name apex, long time) {
+    context.store().put(replyKey(feed, apex), new ByteWriter().varint(time).toBytes());
+    if (feed.catalog.get(apex) == null) {
+      feed.remnants.add(apex, Heir.listAfter(time));
+    }
+  }
+
+  /** A reply says that the zone had gone by this time, which tells if the clock was set back. */
+  public void toldGone(Feed feed, Name apex, long time) {
+    if (lastReply(feed, apex) > time) {
+      toldOf(feed, apex, time);
+    }
+  }
+
+  /** Keeps a partial replica that a list of this time drops, if a later reply has told of it. */
+  boolean outlasts(Feed feed, Name apex, long listTime) {
+    Zone zone = replica(feed, apex);
+    long time = zone == null || zone.whole() ? 0 : lastReply(feed, apex);
+    boolean later = time > listTime && replicas.isEntitled(feed, apex);
+    if (later) {
+      feed.remnants.add(apex, Heir.listAfter(time));
+    }
+    return later;
+  }
+
+  private long lastReply(Feed feed, Name apex) {
+    byte[] row = context.store().get(replyKey(feed, apex));
+    return row == null ? 0 : new ByteReader(row).varint();
+  }
+
+  private static byte[] replyKey(Feed feed, Name apex) {
+    return FeedTable.REPLY_TIMES.key(feed.origin).raw(apex.wire()).toBytes();
   }
 
   /** In a new epoch, only a whole zone that is still shown from the old one can be behind. */
@@ -57,13 +96,65 @@ public record Remnants(Context context, Replicas replicas) {
     return false;
   }
 
-  /** At the end of a log entry, removes the remnants that are no longer needed, if they are few. */
+  /** Whether the feed has remnants, or may need one. Only a change to the feed makes this true. */
+  boolean needsReview(Feed feed) {
+    return !feed.own
+        && (!feed.remnants.isEmpty()
+            || !feed.seams.uncharted().isEmpty()
+            || feed.seams.zones().stream().anyMatch(apex -> !seamsAhead(feed, apex).isEmpty()));
+  }
+
+  /** The seams that a zone's replica has yet to reach. */
+  private List<Seam> seamsAhead(Feed feed, Name apex) {
+    Zone zone = feed.own ? null : replica(feed, apex);
+    return zone == null || zone.soa() == null
+        ? List.of()
+        : feed.seams.of(apex).stream().filter(seam -> seam.isAfter(zone.head())).toList();
+  }
+
+  /** Notes which replicas are behind a seam at their own apex, and says whether that changed. */
+  boolean reviewUncharted(Feed feed) {
+    List<Name> apexes = new ArrayList<>();
+    for (Name apex : feed.seams.zones()) {
+      Listing listing = feed.catalog.get(apex);
+      if (listing != null
+          && isBehind(feed, listing, listing.sequence())
+          && seamsAhead(feed, apex).stream().anyMatch(seam -> seam.name().equals(apex))) {
+        apexes.add(apex);
+      }
+    }
+    return feed.seams.setUncharted(apexes);
+  }
+
+  /**
+   * At the end of a log entry, removes the remnants that are no longer needed, if they are few, and
+   * leaves those that the seams call for.
+   */
   public void review(Feed feed) {
     List<Name> spent =
         feed.remnants.isEmpty() || feed.incoming.isUnderWay() ? List.of() : spent(feed);
     feed.remnants.setClearingDue(spent.size() > FEW);
     if (!feed.remnants.isClearingDue()) {
       spent.forEach(apex -> remove(feed, apex));
+    }
+    for (Name apex : feed.seams.zones()) {
+      seamsAhead(feed, apex).forEach(seam -> leaveAt(feed, apex, seam));
+    }
+  }
+
+  private void leaveAt(Feed feed, Name apex, Seam seam) {
+    Name cut = seam.name();
+    Listing above = Deeds.nearest(cut, feed.catalog::get);
+    if (above == null || !above.apex().equals(apex) || !isFree(feed, cut)) {
+      return;
+    }
+    Listing.Shape shape = above.shape();
+    long sequence = seam.epoch() == shape.epoch() ? seam.sequence() : 0;
+    Heir heir = awaited(feed, cut, new Heir(above.id(), sequence));
+    if (heir != null) {
+      feed.remnants.add(cut, heir);
+      Listing.Shape empty = new Listing.Shape(cut, shape.epoch(), shape.staleAfterMs(), false);
+      replicas.makePartial(feed, new Listing(0, empty, 0, 0), 0);
     }
   }
 
@@ -74,43 +165,62 @@ public record Remnants(Context context, Replicas replicas) {
     }
   }
 
-  /** The remnants that are no longer needed. A remnant whose zone is listed again is forgotten. */
+  /**
+   * The remnants that are no longer needed. One whose zone is listed again is forgotten, and so is
+   * one that has forked, which only an adoption may remove.
+   */
   private List<Name> spent(Feed feed) {
-    feed.remnants.removeIf(apex -> feed.catalog.get(apex) != null);
-    return feed.remnants.review((apex, heir) -> awaited(context, feed, apex, heir));
+    feed.remnants.removeIf(apex -> feed.catalog.get(apex) != null || feed.forks.hasApex(apex));
+    return feed.remnants.review(
+        (apex, heir) -> {
+          Zone zone = replica(feed, apex);
+          // Names are held until a reply drops them.
+          return zone == null ? null : zone.size() > 0 ? heir : awaited(feed, apex, heir);
+        });
   }
 
   private void remove(Feed feed, Name apex) {
     feed.remnants.remove(apex);
+    context.store().delete(replyKey(feed, apex));
     replicas.remove(feed, apex);
   }
 
-  /**
-   * The zone above and the sequence that a remnant still waits for, or null. A partial replica
-   * above asks for the names, and so is never behind.
-   */
-  static @Nullable Heir awaited(Context context, Feed feed, Name apex, Heir known) {
+  /** The list, or the zone above and its sequence, that a remnant still waits for, or null. */
+  private @Nullable Heir awaited(Feed feed, Name apex, Heir known) {
     if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)) {
       return known;
     }
-    Listing above = null;
-    for (Name name = apex; above == null && !name.isRoot(); ) {
+    for (Name name = apex; !name.isRoot(); ) {
       name = name.parent();
-      above = feed.catalog.get(name);
-    }
-    Zone zone = above == null ? null : context.zone(above.apex());
-    if (above == null
-        || zone == null
-        || !zone.whole()
-        || !zone.info().origin().equals(feed.origin)) {
-      return null;
-    }
-    Heir heir =
-        new Heir(
-            above.id(),
+      if (context.suffixes().local().has(name)) {
+        return null;
+      }
+      Listing above = feed.catalog.get(name);
+      if (above != null) {
+        long sequence =
             known.id() == above.id()
                 ? Math.min(known.sequence(), above.sequence())
-                : above.sequence());
-    return feed.held(above.id()) != null && zone.head().sequence() >= heir.sequence() ? null : heir;
+                : above.sequence();
+        return isBehind(feed, above, sequence) ? new Heir(above.id(), sequence) : null;
+      }
+    }
+    return null;
+  }
+
+  /** Whether a listed zone's replica has verdicts from before this sequence. */
+  private boolean isBehind(Feed feed, Listing listing, long sequence) {
+    Zone zone = replica(feed, listing.apex());
+    if (zone == null) {
+      return false;
+    }
+    boolean older = zone.head().sequence() < sequence;
+    return zone.whole()
+        ? older || feed.held(listing.id()) == null
+        : older && zone.size() > 0 && listing.shape().whole();
+  }
+
+  private @Nullable Zone replica(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    return zone != null && zone.info().origin().equals(feed.origin) ? zone : null;
   }
 }

@@ -20,6 +20,7 @@ import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -158,8 +159,11 @@ public final class Tenures {
     List.copyOf(state.papersDue).forEach(this::endWaitForPapers);
   }
 
-  /** A zone has been added or replaced here, from a file, a primary or a resolver. */
-  public void replaced(Name apex) {
+  /**
+   * A zone has been added or replaced here, from a file, a primary or a resolver. Returns the
+   * suffixes below it that are no longer awaited, as it has brought their names.
+   */
+  public List<Name> replaced(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
     if (zone == null || !context.suffixes().isOutdated(apex)) {
@@ -167,7 +171,7 @@ public final class Tenures {
     }
     if (zone == null || !isCurrent(zone)) {
       forgetFirstVersion(apex);
-      return;
+      return List.of();
     }
     if (promise != null) {
       endWait(apex);
@@ -176,6 +180,17 @@ public final class Tenures {
       }
     }
     noteFirstVersion(zone);
+    List<Name> parts = promise == null ? List.of() : awaitedParts(zone);
+    parts.forEach(this::endWait);
+    return parts;
+  }
+
+  private List<Name> awaitedParts(Zone zone) {
+    return state.awaited.entrySet().stream()
+        .filter(each -> each.getValue().isAny() && !each.getValue().keeper().equals(Deed.NOBODY))
+        .map(Map.Entry::getKey)
+        .filter(suffix -> suffix.isWithin(zone.apex()) && zone.whole() && zone.exists(suffix))
+        .toList();
   }
 
   /** A restore replaces a zone with itself, which leaves its first version as it was. */
@@ -252,10 +267,16 @@ public final class Tenures {
       if ((awaited || isCurrent(context.zone(apex))) && !registry.isHidden(apex)) {
         return awaited;
       }
-      if (deeds.at(apex) != null || apex.isRoot()) {
+      // A zone reaches past the inner deeds of its holder.
+      if (apex.isRoot() || (deeds.at(apex) != null && !isInner(apex))) {
         return false;
       }
     }
+  }
+
+  private boolean isInner(Name suffix) {
+    Deed above = deeds.above(suffix);
+    return above != null && above.holder().equals(deeds.holder(suffix));
   }
 
   /**

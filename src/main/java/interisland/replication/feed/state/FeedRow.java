@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>the zone list: {@link LastHeartbeat}, {@link IncomingList}, {@link OwnList}, {@link
- *       RemnantList};
+ *       RemnantList}, {@link SeamList};
  *   <li>the subscription: {@link Wants}, {@link UpstreamSession}, {@link Lanes}, {@link
  *       DueReports}, {@link FormerSessions};
  *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
@@ -185,4 +185,10 @@ public final class FeedRow {
 
   @JsonInclude(NON_DEFAULT)
   long reviewedHour;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, SeamList.Row> seams = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<Name> uncharted = new TreeSet<>();
 }

@@ -59,6 +59,9 @@ public final class BulletinReceiver {
     SignedHeartbeat beat = judge(feed, list, feed.catalog.rootAfter(change));
     if (beat != null) {
       heartbeats.take(feed, beat, change);
+      if (bulletin.reshapes()) {
+        claimsChanged.run(); // a mark may have come or gone
+      }
       taken(feed);
     }
   }
@@ -111,6 +114,7 @@ public final class BulletinReceiver {
     }
     ToldList list = reading(feed, intake).result();
     SignedHeartbeat beat = requireNonNull(intake.beat);
+    claimsChanged.run();
     long from = intake.from;
     long to = list.sliceEnd(feed.catalog, from);
     intake.from = to == ToldList.END ? 0 : to;
@@ -235,6 +239,10 @@ public final class BulletinReceiver {
         feed.heartbeat.noteResumptions(list.bulletin.resumptions());
       }
       feed.timeline.take(news, told.time(), feed.heartbeat.nextVersion());
+      if (list.bulletin.complete()) {
+        feed.seams.removeIf(_ -> true);
+      }
+      list.bulletin.seams().forEach(feed.seams::set);
       if (feed.list(deeds)) {
         claimsChanged.run();
       }
@@ -254,6 +262,7 @@ public final class BulletinReceiver {
   }
 
   private void taken(Feed feed) {
+    feed.seams.removeIf(apex -> feed.catalog.get(apex) == null);
     feed.incoming.taken();
     feed.session.heartbeatTaken();
     feed.offer.reached(feed.epoch());

@@ -3,7 +3,9 @@ package interisland.replication.feed.wire;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.dns.Name;
 import interisland.zone.Head;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,6 +53,7 @@ public sealed interface FeedMessage {
    * @param timeline null if the subscriber has the origin's timeline as it is
    * @param deeds null if the subscriber has them, or the list has none
    * @param resumptions they count only if the list {@link #reshapes}
+   * @param seams all those of each zone whose seams have changed; they are not signed
    */
   record Bulletin(
       SignedHeartbeat beat,
@@ -59,7 +62,8 @@ public sealed interface FeedMessage {
       List<Long> delisted,
       Timeline.@Nullable News timeline,
       @Nullable ListedDeeds deeds,
-      Resumptions resumptions)
+      Resumptions resumptions,
+      SortedMap<Name, List<Seam>> seams)
       implements FeedMessage {
     public Bulletin(
         SignedHeartbeat beat,
@@ -68,7 +72,15 @@ public sealed interface FeedMessage {
         List<Long> delisted,
         Timeline.@Nullable News timeline,
         @Nullable ListedDeeds deeds) {
-      this(beat, complete, entries, delisted, timeline, deeds, Resumptions.NONE);
+      this(
+          beat,
+          complete,
+          entries,
+          delisted,
+          timeline,
+          deeds,
+          Resumptions.NONE,
+          Collections.emptySortedMap());
     }
 
     public Bulletin(
@@ -109,7 +121,10 @@ public sealed interface FeedMessage {
       if (timeline != null) {
         timeline.write(table, beat.time());
       }
-      if (reshapes()) {
+      if (!seams.isEmpty()) {
+        resumptions.write(table);
+        Seam.write(table, seams);
+      } else if (reshapes() && !resumptions.equals(Resumptions.NONE)) {
         resumptions.write(table);
       }
       Packing.write(out, table);
@@ -159,7 +174,8 @@ public sealed interface FeedMessage {
           delisted,
           table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
           deeds,
-          Resumptions.read(table));
+          Resumptions.read(table),
+          Seam.read(table));
     }
   }
 

@@ -34,6 +34,7 @@ public enum FeedTable {
   DISCARDS(80),
   FIRST_COPIES(81),
   TAIL_MESSAGES(82),
+  REPLY_TIMES(90),
   TAIL_STEPS(Keyspace.FILED + 21),
   DISCARDED_RECORDS(Keyspace.FILED + 20),
   LESSONS(Keyspace.FILED + 12);

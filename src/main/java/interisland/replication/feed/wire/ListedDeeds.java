@@ -104,6 +104,11 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
     return entry != null && entry.standing != Standing.AWAY && entry.since == deed.since();
   }
 
+  public boolean isAway(Name suffix) {
+    Entry entry = entries.get(suffix);
+    return entry != null && entry.standing == Standing.AWAY;
+  }
+
   public boolean isMerged(Name suffix) {
     Entry entry = entries.get(suffix);
     return entry != null && entry.standing == Standing.MERGED;

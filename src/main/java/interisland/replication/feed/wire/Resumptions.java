@@ -20,11 +20,10 @@ public record Resumptions(SortedMap<Name, Long> tails, SortedMap<Name, Long> fir
       new Resumptions(Collections.emptySortedMap(), Collections.emptySortedMap());
 
   void write(ByteWriter out) {
-    if (!equals(NONE)) {
-      for (SortedMap<Name, Long> zones : List.of(tails, firstCopies)) {
-        out.varint(zones.size());
-        zones.forEach((apex, sequence) -> out.sized(apex.wire()).varint(sequence));
-      }
+
+    for (SortedMap<Name, Long> zones : List.of(tails, firstCopies)) {
+      out.varint(zones.size());
+      zones.forEach((apex, sequence) -> out.sized(apex.wire()).varint(sequence));
     }
   }
 

@@ -9,6 +9,7 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.MergedNames;
+import interisland.zone.lookup.UnknownCuts;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -93,8 +94,21 @@ public final class Misses {
     return !zone.info().withheld() && zone.verdict(name) != null;
   }
 
-  /** Whether the name's zone is between two origins, so that there is nobody to ask yet. */
+  /**
+   * Whether the name is denied here but for {@link UnknownCuts}, which no reply would settle. It
+   * may be private, and is not asked for.
+   */
+  public static boolean awaitsCuts(Zones zones, Name anchor) {
+    Zone zone = UnknownCuts.doubtedZone(zones, anchor);
+    return zone != null
+        && (zone.whole() || zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS);
+  }
+
+  /** Whether the name's zone is unknown or between two origins, so there is nobody to ask yet. */
   public static boolean isAwaited(Zones zones, Name anchor) {
+    if (awaitsCuts(zones, anchor)) {
+      return true;
+    }
     Claim claim = zones.claim(anchor);
     Zone zone = zones.enclosing(anchor);
     if (claim == null || zone == null) {
@@ -109,6 +123,8 @@ public final class Misses {
   public static @Nullable String islandOf(Zones zones, Name anchor) {
     Zone zone = zones.enclosing(anchor);
     Claim claim = zones.claim(anchor);
-    return zone != null ? zone.info().origin() : claim != null ? claim.island() : null;
+    return zone != null && !awaitsCuts(zones, anchor)
+        ? zone.info().origin()
+        : claim != null ? claim.island() : null;
   }
 }

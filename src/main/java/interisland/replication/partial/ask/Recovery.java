@@ -235,14 +235,11 @@ final class Recovery {
    */
   void dropIfUnknown(Zone zone) {
     if (zone.size() == 0 && !lists.isListed(zone.apex())) {
-      drop(zone);
-    }
-  }
 
-  void drop(Zone zone) {
-    new Floors(replica.store()).raise(zone);
-    replica.zones().remove(zone.apex());
-    leftovers.zoneChanged(zone.apex());
+      new Floors(replica.store()).raise(zone);
+      replica.zones().remove(zone.apex());
+      leftovers.zoneChanged(zone.apex());
+    }
   }
 
   /** Keeps later replies from vouching for a zone, so that it ages. */

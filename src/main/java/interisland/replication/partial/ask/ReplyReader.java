@@ -210,9 +210,12 @@ final class ReplyReader {
       if (!Leftovers.speaksFor(origin, zones, section.apex())
           || section.apex().equals(Overrides.APEX)) {
         disown(origin, section, reply);
+      } else if (section.equals(ReplySection.cut(section.apex()))) {
+        noteCut(origin, section, reply);
       } else if (section.end() == null) {
         origin.staged(section.apex()).add(section.toBytes());
         if (zone == null || !zone.whole()) {
+          noteCut(origin, section, reply);
           endRepairIfFresh(origin, section);
           drafts.buildMore(origin, section.apex());
         } else {
@@ -225,6 +228,9 @@ final class ReplyReader {
             origin,
             new ReplySection(section.apex(), false, section.items(), new ReplySection.Gone()));
       } else if (section.end() instanceof Seal seal) {
+        if (zone == null && !section.items().isEmpty()) {
+          noteCut(origin, section, reply); // the seal may be refused
+        }
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked =
             late.hasAll(origin, section.apex(), reply.late()) ? seal : seal.withDigest(null);
@@ -237,6 +243,9 @@ final class ReplyReader {
             aheadMs,
             reply.time());
       } else {
+        if (zone != null) {
+          lists.toldGone(origin.island, section.apex(), reply.time());
+        }
         remove(origin, section);
       }
     }
@@ -253,6 +262,25 @@ final class ReplyReader {
       transport.send(
           origin.island, Transport.Channel.REQUEST, new Receipt(reply.number()).toBytes());
     }
+  }
+
+  /** A zone ends the one above from its first verdict on, as that one may be sealed sooner. */
+  private void noteCut(Origin origin, ReplySection section, Reply reply) {
+    Name apex = section.apex();
+    if (!section.showsCut() || lists.isUnlistedAfter(origin.island, apex, reply.time())) {
+      return;
+    }
+    Zone around = replica.zones().snapshot().enclosing(apex);
+    if (around == null || !around.apex().equals(apex)) {
+      long bound = around == null ? Long.MAX_VALUE : around.info().staleAfterMs();
+      long epoch = section.end() instanceof Seal seal ? seal.epoch() : reply.epoch();
+      long floor = floors.take(origin.island, apex, epoch);
+      replica
+          .zones()
+          .installPartial(
+              apex, new ZoneInfo(origin.island, bound, 0, false), ReplySection.head(epoch, floor));
+    }
+    lists.toldOf(origin.island, apex, reply.time());
   }
 
   /**
@@ -275,7 +303,9 @@ final class ReplyReader {
       if (item.verdict() != null) {
         origin.forget(section.apex(), item.name());
       }
-      if (item.asked()) {
+      if (item.asked() && isAnsweredBelow(origin, item.name(), reply)) {
+        listener.arrived(item.name(), origin.answered(item.name(), item.name()));
+      } else if (item.asked()) {
         boolean moved = hasMoved(origin, item.name()) || lists.inquire(item.name());
         denied |= !moved && !isStillIts(origin, item.name());
         settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
@@ -298,6 +328,14 @@ final class ReplyReader {
               origin.island,
               "it replied for zone " + section.apex() + ", which is not under its suffixes here");
     }
+  }
+
+  /** Whether the name is an apex whose own zone answers too, and may be taken. */
+  private boolean isAnsweredBelow(Origin origin, Name name, Reply reply) {
+    Zones zones = replica.zones().snapshot();
+    return Leftovers.speaksFor(origin, zones, name)
+        && (zones.get(name) != null
+            || reply.sections().stream().anyMatch(section -> section.apex().equals(name)));
   }
 
   private boolean isStillIts(Origin origin, Name name) {
@@ -389,10 +427,8 @@ final class ReplyReader {
     if (zone.info().withheld() && !behind) {
       listener.zoneChanged(apex);
     }
-    if (seal.last()
-        && requireNonNull(editor.snapshot().get(apex)).size() == 0
-        && !lists.isListed(apex)) {
-      lists.keepUntilListed(origin.island, apex, writtenAt);
+    lists.toldOf(origin.island, apex, writtenAt);
+    if (seal.last()) {
       recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex))); // if no list will come
     }
   }
@@ -542,11 +578,8 @@ final class ReplyReader {
       return; // its origin may have forgotten it, so only the list or an adoption lets it go
     }
     // The list decides whether a listed zone exists: it may already know of a successor.
-    if (lists.isListed(apex)) {
-      replica.zones().installPartial(apex, zone.info().withConfirmedAt(0), zone.head());
-    } else {
-      recovery.drop(zone);
-    }
+    replica.zones().installPartial(apex, zone.info().withConfirmedAt(0), zone.head());
+    recovery.dropIfUnknown(requireNonNull(replica.zones().snapshot().get(apex)));
     leftovers.zoneChanged(apex);
     listener.zoneChanged(apex);
   }

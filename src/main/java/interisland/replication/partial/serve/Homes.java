@@ -1,6 +1,9 @@
 package interisland.replication.partial.serve;
 
 import interisland.dns.Name;
+import interisland.federation.Deeds;
+import interisland.replication.partial.serve.Watches.Subscription;
+import interisland.replication.partial.wire.ReplySection;
 import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -9,6 +12,9 @@ import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.MergedNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +43,47 @@ record Homes(String island, Zones zones, Subscriptions subscriptions) {
       homes.add(resolver);
     }
     return homes;
+  }
+
+  /**
+   * Whether a zone's verdict on a name may go to an island by itself. The zone must be its home, or
+   * the island must follow the name in the zone that is.
+   */
+  boolean maySend(Subscription subscription) {
+    List<Name> homes = of(subscription.name()).stream().map(Zone::apex).toList();
+    return homes.contains(subscription.apex())
+        && (homes.getFirst().equals(subscription.apex())
+            || subscriptions.watches.get(
+                    new Subscription(subscription.island(), homes.getFirst(), subscription.name()))
+                != null);
+  }
+
+  /**
+   * A zone's seal vouches for its denial of a child's apex. So each child that has untold news goes
+   * ahead of it as an empty section, which shows that the cut is there.
+   */
+  List<ReplySection> cutsAhead(NameSubscriber subscriber, List<ReplySection> sections) {
+    Set<Name> sealed =
+        sections.stream()
+            .filter(section -> section.end() instanceof ReplySection.Seal)
+            .map(ReplySection::apex)
+            .collect(Collectors.toSet());
+    if (sealed.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(subscriber.due.stream(), subscriptions.unmarkedZones().stream())
+        .filter(apex -> !sealed.contains(apex) && isDeniedAbove(subscriber, apex, sealed))
+        .distinct()
+        .sorted()
+        .map(ReplySection::cut)
+        .toList();
+  }
+
+  private boolean isDeniedAbove(NameSubscriber subscriber, Name apex, Set<Name> sealed) {
+    Name above = Deeds.nearest(apex, name -> sealed.contains(name) ? name : null);
+    return above != null
+        && subscriptions.watches.get(new Subscription(subscriber.island, above, apex)) != null
+        && own(zones.get(apex)) != null;
   }
 
   /** The own root zone, if the name is delegated. The asker learns from it whether it resolves. */

@@ -52,10 +52,11 @@ record Latecomers(long passed, long room) {
       }
       looked++;
       Name name = request.name();
+      Subscription subscription = new Subscription(subscriber.island, apex, name);
       boolean follows = request.kind() == NameRequest.Kind.FOLLOW;
       if ((follows || request.kind() == NameRequest.Kind.ASK)
-          && homes.of(name).stream().anyMatch(home -> home.apex().equals(apex))
-          && subscriptions.watches.get(new Subscription(subscriber.island, apex, name)) == null) {
+          && homes.maySend(subscription)
+          && subscriptions.watches.get(subscription) == null) {
         Verdict verdict = subscriptions.verdictToTell(version, name);
         byte[] encoded = ReplySection.encode(apex, name, verdict);
         work += ReplyWriter.work(verdict, encoded);

@@ -137,6 +137,7 @@ public final class ReplyWriter {
 
   private void send(int maxBytes, boolean heartbeat) {
     List<ReplySection> sections = sections(maxBytes);
+    sections.addAll(0, finder.cutsAhead(subscriber, sections));
     sections.addAll(0, borders);
     sections.addAll(moving);
     boolean current = isCurrent();

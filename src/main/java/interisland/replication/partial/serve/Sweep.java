@@ -113,6 +113,7 @@ final class Sweep {
         pastWatches
             ? new Page(List.of(), null)
             : Page.read(replica.store(), from, end, ROWS_AT_ONCE);
+    Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions);
     List<Item> items = new ArrayList<>();
     byte[] next = page.next();
     long bytes = 0;
@@ -125,7 +126,8 @@ final class Sweep {
       Subscription subscription = Watches.subscription(row);
       if (row.value().length > 0 && subscription.island().equals(island)) {
         Name name = subscription.name();
-        Verdict verdict = subscriptions.verdictToTell(version, name);
+        Verdict verdict =
+            homes.maySend(subscription) ? subscriptions.verdictToTell(version, name) : null;
         byte[] encoded = ReplySection.encode(apex, name, verdict);
         work += ReplyWriter.work(verdict, encoded);
         boolean told = verdict != null && ReplyWriter.canTell(verdict, encoded);
@@ -203,8 +205,11 @@ final class Sweep {
     if (seal != null || !section.items().isEmpty()) {
       ReplySection told = new ReplySection(apex, served.fresh, section.items(), seal);
       served.fresh = false;
+      Homes homes = new Homes(replica.island(), replica.zones().snapshot(), subscriptions);
+      List<ReplySection> sections = new ArrayList<>(homes.cutsAhead(subscriber, List.of(told)));
+      sections.add(told);
       ReplyWriter.send(
-          new Reply(replica.epoch(), replica.time(), false, List.of(told), List.of()),
+          new Reply(replica.epoch(), replica.time(), false, sections, List.of()),
           transport,
           subscriber,
           List.of(),

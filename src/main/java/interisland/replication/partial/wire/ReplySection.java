@@ -121,6 +121,16 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
     return new ReplySection(suffix, false, List.of(), new Gone());
   }
 
+  /** Says that a zone exists, and nothing of its names. */
+  public static ReplySection cut(Name apex) {
+    return new ReplySection(apex, false, List.of(), null);
+  }
+
+  /** Whether a section that has no end shows that its zone exists. */
+  public boolean showsCut() {
+    return items.isEmpty() || items.stream().anyMatch(item -> item.verdict() != null);
+  }
+
   public boolean isBorder() {
     return equals(border(apex));
   }

@@ -65,8 +65,11 @@ public interface ZoneLists {
     return false;
   }
 
-  /** Has an unlisted zone count as listed, until a list comes that was made after this time. */
-  default void keepUntilListed(String origin, Name apex, long time) {}
+  /** A reply has told of a zone. Its replica stays until a list comes that was made later. */
+  default void toldOf(String origin, Name apex, long time) {}
+
+  /** A reply of this time has said that the zone is gone. */
+  default void toldGone(String origin, Name apex, long time) {}
 
   /** The time from which an origin's message ages, if it states this time and arrives now. */
   default long believed(String origin, long stated, long now) {
@@ -240,8 +243,13 @@ public interface ZoneLists {
       }
 
       @Override
-      public void keepUntilListed(String origin, Name apex, long time) {
-        feeds.keepUntilListed(origin, apex, time);
+      public void toldOf(String origin, Name apex, long time) {
+        feeds.toldOf(origin, apex, time);
+      }
+
+      @Override
+      public void toldGone(String origin, Name apex, long time) {
+        feeds.toldGone(origin, apex, time);
       }
 
       @Override

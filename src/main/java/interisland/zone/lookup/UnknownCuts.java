@@ -1,0 +1,57 @@
+package interisland.zone.lookup;
+
+import interisland.base.codec.ByteWriter;
+import interisland.dns.Name;
+import interisland.zone.Claim;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone denies a name only if no other zone can lie between them. Otherwise the name misses, until
+ * the claim over it changes. Any thread may call.
+ */
+public final class UnknownCuts {
+  private UnknownCuts() {}
+
+  /** The zone that lacks the name and may not deny it, if that is why the name misses. */
+  public static @Nullable Zone doubtedZone(Zones zones, Name name) {
+    Zone around = zones.enclosing(name);
+    Zone builtIn = LocalZones.inPlaceOf(around, zones, name.wire(), name.length());
+    Zone zone = builtIn == null ? around : builtIn;
+    Verdict verdict =
+        zone != null && mayHide(zones, zone, name.wire(), name.length())
+            ? zone.verdict(name)
+            : null;
+    return verdict != null && verdict.kind() == Verdict.Kind.ABSENT ? zone : null;
+  }
+
+  /** Whether a zone that is not known here may lie between this one and the name. */
+  static boolean mayHide(Zones zones, Zone zone, byte[] name, int length) {
+    Claim claim = zones.claim(name, 0, length);
+    if (claim == null) {
+      return false;
+    }
+    String origin = zone.info().origin();
+    // A local or built-in zone stands among names whose cuts only their holder knows.
+    boolean standsIn = !origin.equals(claim.island());
+    return switch (claim.state()) {
+      case LISTED, MERGED, VACANT -> false;
+      case UNLISTED, AWAITED -> standsIn && !claim.island().equals(Claim.NOBODY);
+      case UNCHARTED ->
+          standsIn
+              || claim.suffix().equals(zone.apex())
+              || zones.confirmedAt(origin) == Zones.ALWAYS;
+      // An area's wildcard is vacant once all of its sites are known.
+      case AREA ->
+          claim.suffix().isWithin(zone.apex())
+              && zones.confirmedAt(origin) == Zones.ALWAYS
+              && zones.claim(wildcard(claim.suffix())) != null;
+    };
+  }
+
+  private static Name wildcard(Name area) {
+    return Name.fromWire(new ByteWriter().u8(1).u8('*').raw(area.wire()).toBytes());
+  }
+}

@@ -1,0 +1,259 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.partial.wire.PartialCommand;
+import interisland.zone.lookup.Answer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** An island denies a name only if it knows that no zone lies between. */
+class CutsTest {
+  private static final String EARTH = "earth.";
+  private static final String FARM = "farm.earth.";
+  private static final String WWW = "www.farm.earth.";
+  private static final List<String> NAMES = List.of(FARM, WWW);
+
+  private final Archipelago sea = new Archipelago("earth-luna", "earth-hub", "hub-mars");
+  private final Set<String> cutOff = new HashSet<>();
+  private final Asker earth;
+  private final Asker luna;
+  private final Asker hub;
+  private final Asker mars;
+
+  CutsTest() {
+    sea.federation = sea.giving(".", "earth");
+    sea.network.open = (from, to) -> !cutOff.contains(from) && !cutOff.contains(to);
+    earth = new Asker(sea, "earth");
+    luna = new Asker(sea, "luna");
+    hub = new Asker(sea, "hub");
+    mars = new Asker(sea, "mars");
+  }
+
+  /** Asks for a name, which may only miss until it gets this status and its ticket is answered. */
+  private void expect(Asker asker, String name, Answer.Status status) {
+    asker.ask(name);
+    sea.scheduler.runUntil(() -> asker.status(name) != Answer.Status.MISS, 300_000);
+    assertThat(asker.status(name)).as(name).isEqualTo(status);
+    sea.run(2000);
+    assertThat(asker.tickets.open()).isZero();
+  }
+
+  private void neverDenies(Asker asker, String name, long millis) {
+    Set<Answer.Status> right = Set.of(Answer.Status.OK, Answer.Status.MISS);
+    sea.scheduler.runUntil(() -> !right.contains(asker.status(name)), millis);
+    assertThat(asker.status(name)).as(name).isIn(right);
+  }
+
+  private void holdEarthWhole(Asker asker) {
+    asker.island.order(new FeedCommand.Subscribe(Archipelago.patterns(EARTH)));
+    sea.awaitEqual(EARTH, earth.island, asker.island);
+  }
+
+  private void cutHubOffBehindABacklog() {
+    cutOff.add("hub");
+    sea.network.bytesPerSecond = 20_000;
+    earth.island.edit(EARTH, 100, 10, 250);
+  }
+
+  @Test
+  void aReplicaBehindFoldedSeamsAnswersWhatItHasAndDeniesNothing() {
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    for (int i = 0; i < 40; i++) {
+      String apex = "z" + i + ".earth.";
+      earth.add(apex, List.of(apex));
+      earth.merge(EARTH, apex, List.of(apex));
+    }
+    cutOff.clear();
+    sea.run(3000);
+    hub.island.restart();
+
+    assertThat(hub.status("host1.earth.")).isEqualTo(Answer.Status.OK);
+    assertThat(hub.ask("absent.earth.")).isEqualTo(Answer.Status.MISS);
+    assertThat(hub.ask("z39.earth.")).isEqualTo(Answer.Status.MISS);
+    expect(hub, "z0.earth.", Answer.Status.OK);
+    expect(hub, "absent.earth.", Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  void aSeamLosesItsNameOnceThatIsHidden() {
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    earth.add(FARM, NAMES);
+    earth.merge(EARTH, FARM, NAMES);
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    cutOff.clear();
+    sea.run(3000);
+
+    assertThat(hub.island.zone(FARM)).isNull();
+    expect(hub, WWW, Answer.Status.OK);
+  }
+
+  @Test
+  void aZoneThatOnlyRepliesToldOfEndsWithAList() {
+    earth.add(FARM, NAMES);
+    earth.merge(EARTH, FARM, List.of());
+    expect(mars, FARM, Answer.Status.NXDOMAIN);
+    holdEarthWhole(mars);
+    cutOff.add("hub");
+    earth.add(FARM, NAMES);
+    mars.island.replica.entry(() -> mars.partials.want(Name.of(WWW), Type.A, true));
+    sea.run(3000);
+    assertThat(mars.status(WWW)).isEqualTo(Answer.Status.OK);
+
+    earth.merge(EARTH, FARM, NAMES);
+    neverDenies(mars, WWW, 10_000);
+    cutOff.clear();
+    expect(mars, WWW, Answer.Status.OK);
+  }
+
+  @Test
+  void aListDoesNotDropAZoneThatALaterReplyToldOf() {
+    earth.add(FARM, NAMES);
+    holdEarthWhole(mars);
+    expect(mars, WWW, Answer.Status.OK);
+    sea.network.open = (from, to) -> !(from.equals("hub") && to.equals("mars"));
+    earth.merge(EARTH, FARM, List.of());
+    sea.run(3000);
+    sea.network.open = (from, to) -> !from.equals("hub") && !to.equals("hub");
+    String name = "new." + FARM;
+    earth.add(FARM, List.of(name));
+    expect(mars, name, Answer.Status.OK);
+
+    sea.network.open = (from, to) -> !from.equals("earth");
+    neverDenies(mars, name, 10_000);
+  }
+
+  @Test
+  void aPrivateNameMissesUntilTheRootsListHasComeAndIsNotAskedFor() {
+    cutOff.add("mars");
+    earth.add("corp.internal.", List.of("www.corp.internal."));
+    assertThat(mars.ask("printer.local.")).isEqualTo(Answer.Status.MISS);
+    assertThat(mars.status("www.corp.internal.")).isEqualTo(Answer.Status.MISS);
+    assertThat(mars.status("app.localhost.")).isEqualTo(Answer.Status.OK);
+    sea.run(3000);
+    cutOff.clear();
+
+    expect(mars, "printer.local.", Answer.Status.NXDOMAIN);
+    assertThat(mars.partials.requestsSent()).isZero();
+    expect(mars, "www.corp.internal.", Answer.Status.OK);
+  }
+
+  @Test
+  void aMovingSuffixKeepsTheZonesBelowBuiltInAndLocalOnes() {
+    List<String> zones = List.of("corp.internal.", "shop.office.corp.");
+    zones.forEach(apex -> earth.add(apex, List.of(apex)));
+    mars.addLocal("office.corp.", List.of("www.office.corp.", "*.any.office.corp."));
+    sea.run(3000);
+    zones.forEach(apex -> expect(mars, apex, Answer.Status.OK));
+    cutOff.add("luna");
+    sea.offer(".", "luna");
+
+    zones.forEach(apex -> neverDenies(mars, apex, 5000));
+    assertThat(List.of("www.office.corp.", "x.any.office.corp.", "localhost."))
+        .allMatch(name -> mars.status(name) == Answer.Status.OK);
+    assertThat(mars.ask("absent.office.corp.")).isEqualTo(Answer.Status.MISS);
+    cutOff.clear();
+    zones.forEach(apex -> luna.add(apex, List.of(apex)));
+    zones.forEach(apex -> expect(mars, apex, Answer.Status.OK));
+  }
+
+  @Test
+  void aClosedRootKeepsThePrivateZonesBelowIt() {
+    earth.add("corp.internal.", List.of("corp.internal."));
+    sea.run(3000);
+    expect(mars, "corp.internal.", Answer.Status.OK);
+    earth.island.replica.entry(() -> earth.island.suffixes.arrived(Name.ROOT, true));
+    neverDenies(mars, "corp.internal.", 5000);
+    assertThat(mars.ask("printer.local.")).isEqualTo(Answer.Status.MISS);
+
+    earth.island.order(new FeedCommand.Open(List.of(Name.ROOT)));
+    expect(mars, "corp.internal.", Answer.Status.OK);
+  }
+
+  @Test
+  void mergedNamesMissWhileTheZoneThatTookThemMoves() {
+    sea.offer(FARM, "luna");
+    sea.run(5000);
+    luna.add(FARM, NAMES);
+    sea.offer(FARM, "nobody");
+    sea.run(5000);
+    earth.update(EARTH, List.of(), NAMES);
+    earth.island.order(new FeedCommand.GiveUp(Name.of(FARM)));
+    luna.island.replica.entry(() -> luna.island.remove(Name.of(FARM)));
+    expect(mars, FARM, Answer.Status.OK);
+
+    sea.offer(EARTH, "luna");
+    neverDenies(luna, WWW, 5000);
+    mars.ask(WWW);
+    neverDenies(mars, WWW, 5000);
+    assertThat(mars.tickets.open()).isOne();
+    luna.add(EARTH, NAMES);
+    expect(mars, WWW, Answer.Status.OK);
+  }
+
+  @Test
+  void theFirstNameThatIsMergedIntoTheRootIsListedAtOnce() {
+    earth.island.replica.entry(() -> earth.island.remove(Name.of(EARTH)));
+    earth.add(".", List.of("www.example."));
+    expect(mars, "www.example.", Answer.Status.OK);
+    earth.update(".", List.of(), List.of("www.earth."));
+    sea.run(3000);
+    expect(mars, "www.earth.", Answer.Status.OK);
+  }
+
+  /** Has Mars hold many names that one wildcard answers. */
+  private void holdUnderWildcard(String apex, int names) {
+    earth.update(apex, List.of(), List.of("*.any." + apex));
+    mars.island.replica.entry(
+        () ->
+            IntStream.range(0, names)
+                .forEach(
+                    i -> mars.partials.want(Name.of("n" + i + ".any." + apex), Type.A, false)));
+    sea.run(20_000);
+    sea.network.bytesPerSecond = 8000;
+  }
+
+  @Test
+  void anApexBelowACoveredZoneWaitsForItsOwnZone() {
+    earth.add(FARM, NAMES);
+    mars.addLocal(EARTH, List.of());
+    mars.island.replica.entry(() -> mars.island.feeds.follow("earth"));
+    sea.run(3000);
+    expect(mars, WWW, Answer.Status.OK);
+    holdUnderWildcard(FARM, 3000);
+    earth.update(FARM, List.of("*.any." + FARM), List.of());
+    mars.ask(FARM);
+    sea.run(200);
+
+    assertThat(sea.scheduler.runUntil(() -> mars.tickets.open() == 0, 300_000)).isTrue();
+    assertThat(mars.status(FARM)).isEqualTo(Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {FARM, WWW})
+  void aSweepDoesNotDenyANameThatWasSplitOff(String name) {
+    earth.update(EARTH, List.of(), NAMES);
+    expect(mars, name, Answer.Status.OK);
+    holdUnderWildcard(EARTH, 3000);
+    sea.network.lost = message -> message.channel() == Transport.Channel.DELTA;
+    cutOff.add("mars");
+    earth.update(EARTH, List.of("*.any.earth."), List.of());
+    earth.split(EARTH, FARM, NAMES);
+    earth.island.order(new PartialCommand.BeginSweep("mars", Name.of(EARTH)));
+    cutOff.clear();
+
+    neverDenies(mars, name, 60_000);
+    assertThat(mars.status(name)).isEqualTo(Answer.Status.OK);
+  }
+}
