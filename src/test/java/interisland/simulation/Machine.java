@@ -50,6 +50,7 @@ public final class Machine {
   long clockErrorMs;
   private final int number;
   private @Nullable Running running;
+  private Consumer<byte[]> peerPort = _ -> {};
   private boolean paused;
   private int writesLeft;
 
@@ -189,6 +190,11 @@ public final class Machine {
     life().threads().forEach(Scheduler.Host::resume);
   }
 
+  /** Takes its address back from a machine that has had it meanwhile. */
+  void plugIn() {
+    site.attach(this).listen(peerPort);
+  }
+
   boolean isPaused() {
     return paused;
   }
@@ -243,6 +249,7 @@ public final class Machine {
     return new PeerNetwork() {
       @Override
       public void listen(Consumer<byte[]> receiver) {
+        peerPort = receiver;
         socket.listen(receiver);
       }
 

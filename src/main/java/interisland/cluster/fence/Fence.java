@@ -3,6 +3,7 @@ package interisland.cluster.fence;
 import interisland.base.codec.Sha256;
 import interisland.base.time.Loop;
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Showable;
 import interisland.cluster.state.View;
@@ -113,6 +114,24 @@ public final class Fence implements Views {
     return register.confine(showable);
   }
 
+  /**
+   * Ignores a peer's messages unless their folder follows this one. This node's own messages name
+   * the folder that is given for it.
+   */
+  public void know(Member member, Incarnation folder) {
+    register.folders.know(member, folder);
+  }
+
+  /** Counts in no round, its own or a peer's, until {@link #regainFloor}. */
+  public void loseFloor() {
+    register.loseFloor();
+  }
+
+  /** Call it once a Raft read, begun after {@link #loseFloor}, has ended. */
+  public void regainFloor() {
+    register.regainFloor();
+  }
+
   /** Sets or changes the secret that the island's nodes alone know. Call it before any floor. */
   public synchronized void useSecret(byte[] next) {
     secret = next;
@@ -185,11 +204,7 @@ public final class Fence implements Views {
           return null;
         }
         return receivingWire.write(
-            FenceMessage.Kind.FLOOR,
-            message.channel(),
-            message.number(),
-            floor,
-            FenceMessage.NO_BODY);
+            FenceMessage.Kind.FLOOR, message.channel(), message.number(), floor);
       }
       case FLOOR -> {
         if (message.channel() == votersChannel) {
@@ -294,7 +309,7 @@ public final class Fence implements Views {
     stepQueued.set(false);
     if (register.built() > announced) {
       announced = register.built();
-      byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, 0, FenceMessage.NO_BODY);
+      byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, 0);
       for (FencePeer peer : register.peers()) {
         if (peer.responsive()) {
           network.send(peer.address(), note);
@@ -372,8 +387,6 @@ public final class Fence implements Views {
   }
 
   private void ping(FencePeer peer) {
-    network.send(
-        peer.address(),
-        wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0, FenceMessage.NO_BODY));
+    network.send(peer.address(), wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0));
   }
 }

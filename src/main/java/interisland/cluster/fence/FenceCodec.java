@@ -22,6 +22,11 @@ final class FenceCodec {
     this.register = register;
   }
 
+  /** Writes a message that names this node's folder. */
+  byte[] write(FenceMessage.Kind kind, long channel, long number, long position) {
+    return write(kind, channel, number, position, register.folders.own());
+  }
+
   byte[] write(FenceMessage.Kind kind, long channel, long number, long position, byte[] body) {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length + TAG_BYTES);
     out.put(VERSION).put(kind.code).putLong(register.selfId).putInt(register.selfPlace);
@@ -30,7 +35,7 @@ final class FenceCodec {
     return out.put(tag(out.array(), out.position())).array();
   }
 
-  /** Null for anything that a node of this island did not write, or wrote in the wrong place. */
+  /** Null for anything that a node of this island did not write, and for an impostor's message. */
   @Nullable FenceMessage read(byte[] datagram) {
     int end = datagram.length - TAG_BYTES;
     if (end < HEADER_BYTES
@@ -41,20 +46,20 @@ final class FenceCodec {
     }
     ByteBuffer in = ByteBuffer.wrap(datagram).position(2);
     long sender = in.getLong();
-    if (register.isMisplaced(sender, in.getInt())) {
-      return null;
-    }
+    int place = in.getInt();
     for (FenceMessage.Kind kind : KINDS) {
       if (kind.code == datagram[1]) {
-        return new FenceMessage(
-            kind,
-            sender,
-            in.getLong(),
-            in.getLong(),
-            in.getLong(),
-            in.getLong(),
-            in.getLong(),
-            Arrays.copyOfRange(datagram, HEADER_BYTES, end));
+        FenceMessage message =
+            new FenceMessage(
+                kind,
+                sender,
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                Arrays.copyOfRange(datagram, HEADER_BYTES, end));
+        return register.isImpostor(message, place) ? null : message;
       }
     }
     return null;

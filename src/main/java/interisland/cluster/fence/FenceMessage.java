@@ -9,6 +9,7 @@ package interisland.cluster.fence;
  * @param position in a probe, the view's position; in a floor, the floor
  * @param built the position of the sender's newest view, or {@link #NO_VIEW}
  * @param sealed see {@link Register#sealed}
+ * @param body the sender's folder, if the kind {@link Kind#namesFolder}
  */
 record FenceMessage(
     Kind kind,
@@ -39,6 +40,11 @@ record FenceMessage(
 
     Kind(int code) {
       this.code = (byte) code;
+    }
+
+    /** Passed queries need not, since their answers come from rounds. */
+    boolean namesFolder() {
+      return this != QUERIES && this != ANSWERS;
     }
   }
 }

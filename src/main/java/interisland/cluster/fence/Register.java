@@ -44,6 +44,9 @@ final class Register {
   /** A starting node that trails its peers by less has caught up. They may never wait for it. */
   private static final long NEARLY_LEVEL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** On an island of up to four, a refill needs every other member. */
+  private static final int MAX_PEERS_ALL_ASKED = 3;
+
   private static final int MAX_VIEWS = 4096;
   private static final long NOT_BEHIND = Long.MIN_VALUE;
 
@@ -53,6 +56,7 @@ final class Register {
 
   final long selfId;
   final int selfPlace;
+  final SenderFolders folders;
 
   private final String self;
   private final Function<Member, String> addresses;
@@ -77,6 +81,7 @@ final class Register {
   private volatile byte[] key = {};
   private volatile boolean entered;
   private volatile boolean counts;
+  private volatile boolean floorLost;
   private volatile long floor;
   private volatile long withheldThrough = -1;
   private volatile Showable showable = Showable.ALL;
@@ -91,6 +96,7 @@ final class Register {
     this.addresses = addresses;
     this.selfId = FencePeer.idOf(self.name());
     this.selfPlace = FencePeer.placeOf(addresses.apply(self));
+    this.folders = new SenderFolders(self);
     this.clock = clock;
     this.moved = moved;
   }
@@ -162,7 +168,7 @@ final class Register {
             && unsealed.isEmpty()
             && peers.stream().filter(peer -> !peer.responsive()).count() <= 1;
     long least = (lowerWillDo ? requireNonNull(current).view() : newest).position();
-    return isWithheld(newest) || showable.awaitsRuling()
+    return floorLost || isWithheld(newest) || showable.awaitsRuling()
         ? Optional.empty()
         : Optional.of(new Floor(epoch, newest.position(), least, newest.voters()));
   }
@@ -221,6 +227,15 @@ final class Register {
     }
   }
 
+  void loseFloor() {
+    floorLost = true;
+  }
+
+  synchronized void regainFloor() {
+    raise(latest().position());
+    floorLost = false;
+  }
+
   /** Raises the floor to at least a position, and returns the floor. */
   long raise(long position) {
     if (position > floor) {
@@ -266,14 +281,17 @@ final class Register {
   }
 
   /**
-   * Whether a message has a peer's name, but was written elsewhere than at that peer's address. Two
-   * machines that counted as one member could make two majorities.
+   * Whether a message has a peer's name, but was written elsewhere than at that peer's address, or
+   * from an earlier folder. Two machines that counted as one member could make two majorities.
    */
-  boolean isMisplaced(long sender, int place) {
+  boolean isImpostor(FenceMessage message, int place) {
     boolean named = false;
     for (FencePeer peer : peers) {
-      if (peer.id == sender) {
-        if (FencePeer.placeOf(peer.address()) == place) {
+      if (peer.id == message.sender()) {
+        if (FencePeer.placeOf(peer.address()) == place
+            && (!message.kind().namesFolder()
+                || folders.admits(
+                    peer.member, message.body(), peers.size() > MAX_PEERS_ALL_ASKED))) {
           return false;
         }
         named = true;
@@ -388,7 +406,7 @@ final class Register {
 
   /** Whether this node's floor is sure, so that it may reply to rounds. */
   boolean counts() {
-    return counts;
+    return counts && !floorLost;
   }
 
   /** Null until the node has joined. */
@@ -424,7 +442,7 @@ final class Register {
 
   boolean mayAnswer() {
     Offer current = offer;
-    return current != null && !isWithheld(current.view()) && current.quorum().withinReach();
+    return current != null && !isWithheld(current.view()) && reachesQuorum();
   }
 
   /** Whether the node has a floor and no view yet, and a peer could answer its queries. */
@@ -442,7 +460,7 @@ final class Register {
   /** Whether a round could end, even if its view is withheld. */
   boolean reachesQuorum() {
     Offer current = offer;
-    return current != null && current.quorum().withinReach();
+    return current != null && !floorLost && current.quorum().withinReach();
   }
 
   void withhold(long through) {

@@ -221,8 +221,7 @@ public final class Rounds {
       }
     }
     boolean all = askAll || !quorum.metBy(chosen);
-    byte[] probe =
-        wire.write(FenceMessage.Kind.PROBE, channel, number, position, FenceMessage.NO_BODY);
+    byte[] probe = wire.write(FenceMessage.Kind.PROBE, channel, number, position);
     for (int index = 0; index < quorum.peers.length; index++) {
       int bit = Quorum.bit(index);
       if (all ? quorum.peers[index].responsive() : (chosen & bit) != 0) {

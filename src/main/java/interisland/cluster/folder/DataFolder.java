@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -387,7 +388,7 @@ public final class DataFolder {
 
   /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
   public Checkpoint begin(Checkpoint sealed) {
-    Checkpoint first = replace(sealed, FOUNDING_STAMP, false);
+    Checkpoint first = replace(sealed, FOUNDING_STAMP, false, _ -> {});
     twins.scrub(first);
     return first;
   }
@@ -395,17 +396,21 @@ public final class DataFolder {
   /**
    * Starts the folder anew from a peer's checkpoint, which holds all that this node ever
    * acknowledged.
+   *
+   * @param knowledge writes into the new log what must outlast the old one
    */
-  public void refill(Checkpoint sealed, long nonce) {
-    var _ = replace(sealed, nonce, true);
+  public void refill(Checkpoint sealed, long nonce, Consumer<LogStore> knowledge) {
+    var _ = replace(sealed, nonce, true, knowledge);
   }
 
-  private Checkpoint replace(Checkpoint sealed, long nonce, boolean refill) {
+  private Checkpoint replace(
+      Checkpoint sealed, long nonce, boolean refill, Consumer<LogStore> knowledge) {
     takeNextLog();
     Path draft = newScratch("next");
     Path first = moveInto(Replacement.within(draft, checkpoints), sealed);
     try (LogStore fresh = new LogStore(disk.open(Replacement.within(draft, log)))) {
       fresh.begin(sealed.manifest().mark(), nonce);
+      knowledge.accept(fresh);
       fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
       fresh.sync();
     }

@@ -27,6 +27,7 @@ public final class LogStore implements AutoCloseable {
   private static final int ENTRY = 'e';
   private static final int PEER = 'p';
   private static final int WHEREABOUTS = 'q';
+  private static final int RUN = 'r';
   private static final byte[] APPLIED = {'a'};
   private static final byte[] BASE = {'b'};
   private static final byte[] SHOWABLE = {'g'};
@@ -57,7 +58,7 @@ public final class LogStore implements AutoCloseable {
   public void begin(Mark checkpoint, long nonce) {
     restartAt(checkpoint);
     setVote(new Vote(0, null));
-    setSelf(new Incarnation(checkpoint.position(), 0, nonce), false);
+    setSelf(Incarnation.first(checkpoint.position(), nonce), false);
   }
 
   /** Reads the log, and drops it if the newest checkpoint has overtaken it. */
@@ -236,15 +237,38 @@ public final class LogStore implements AutoCloseable {
     other.sync();
   }
 
-  /** Begins this folder's next incarnation, unless no peer ever heard of the last. */
-  public Incarnation nextIncarnation(long nonce) {
+  public Incarnation self() {
+    return Incarnation.read(required(SELF));
+  }
+
+  /** Notes where this folder's last run ended, and begins another. */
+  public Incarnation beginRun(long nonce) {
+    Incarnation last = self();
+    promise(runKey(last), last.write(new ByteWriter()));
+    Incarnation next =
+        new Incarnation(last.origin(), Math.max(last.count() + 1, Incarnation.FIRST_LISTED), nonce);
+    setSelf(next, false);
+    return next;
+  }
+
+  /** Goes on to the run's next incarnation, unless no peer ever heard of the last. */
+  public Incarnation nextIncarnation() {
     ByteReader in = required(SELF);
     Incarnation self = Incarnation.read(in);
     if (in.u8() != 0) {
-      self = new Incarnation(self.origin(), self.count() + 1, nonce);
+      self = new Incarnation(self.origin(), self.count() + 1, self.nonce());
       setSelf(self, false);
     }
     return self;
+  }
+
+  /** Whether this folder has been through an incarnation, or has replaced the folder that had. */
+  public boolean descendsFrom(Incarnation earlier) {
+    return self().follows(earlier) || incarnationAt(runKey(earlier)).follows(earlier);
+  }
+
+  private static byte[] runKey(Incarnation of) {
+    return new ByteWriter().u8(RUN).u64(of.nonce()).toBytes();
   }
 
   public void setSelf(Incarnation self, boolean heard) {
@@ -252,7 +276,11 @@ public final class LogStore implements AutoCloseable {
   }
 
   public Incarnation incarnationOf(Member peer) {
-    byte[] value = store.get(memberKey(PEER, peer));
+    return incarnationAt(memberKey(PEER, peer));
+  }
+
+  private Incarnation incarnationAt(byte[] key) {
+    byte[] value = store.get(key);
     return value == null ? Incarnation.NONE : Incarnation.read(new ByteReader(value));
   }
 

@@ -24,7 +24,8 @@ final class CatchUp {
   private final DataFolder data;
   private final Environment environment;
   private final Peers peers;
-  private final BiConsumer<Checkpoint, Boolean> installer;
+  private final Runnable greet;
+  private final BiConsumer<Checkpoint, PeerMessage.Fetch> installer;
   private @Nullable CheckpointFetch fetch;
   private long retryNanos;
   private long nextShortcutNanos;
@@ -35,15 +36,17 @@ final class CatchUp {
    */
   private int patienceTicks = LEAST_PATIENCE_TICKS;
 
-  /** The installer is given each copy, and whether it is fresh. It may move the copy's folder. */
+  /** The installer is given each copy, and its request. It may move the copy's folder. */
   CatchUp(
       DataFolder data,
       Environment environment,
       Peers peers,
-      BiConsumer<Checkpoint, Boolean> installer) {
+      Runnable greet,
+      BiConsumer<Checkpoint, PeerMessage.Fetch> installer) {
     this.data = data;
     this.environment = environment;
     this.peers = peers;
+    this.greet = greet;
     this.installer = installer;
     retryNanos = environment.raft().nanos();
     nextShortcutNanos = retryNanos;
@@ -58,6 +61,7 @@ final class CatchUp {
     Runnable end =
         () -> {
           fetch = null;
+          peers.endRefill();
           nextShortcutNanos = environment.raft().nanos() + SHORTCUT_REST_NANOS;
           data.discard(folder, environment.background());
         };
@@ -70,9 +74,10 @@ final class CatchUp {
             data::newestCheckpoint,
             environment,
             peers,
+            greet,
             copy -> {
               patienceTicks = LEAST_PATIENCE_TICKS;
-              installer.accept(copy, request.fresh());
+              installer.accept(copy, request);
               end.run();
             },
             why -> {
@@ -97,6 +102,12 @@ final class CatchUp {
   void offered(PeerMessage.Offer offer) {
     if (fetch != null) {
       fetch.offered(offer);
+    }
+  }
+
+  void greeted() {
+    if (fetch != null) {
+      fetch.greeted();
     }
   }
 

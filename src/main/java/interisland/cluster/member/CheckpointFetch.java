@@ -7,6 +7,7 @@ import interisland.base.store.Folders;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.Environment;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies one checkpoint from a peer into scratch, several chunks at a time. The raft loop owns it.
+ *
+ * <p>A refill first has a majority of the voters learn the new folder's name. So every majority has
+ * a node that refuses the member's earlier folders.
  */
 final class CheckpointFetch {
   static final int CHUNK_BYTES = 256 << 10;
@@ -50,11 +54,13 @@ final class CheckpointFetch {
   private final Path folder;
   private final Environment environment;
   private final Peers peers;
+  private final Runnable greet;
   private final Consumer<Checkpoint> copied;
   private final Consumer<String> failed;
   private final Supplier<Checkpoint> own;
   private final Set<Manifest.File> shared = ConcurrentHashMap.newKeySet();
   private @Nullable Manifest manifest;
+  private boolean awaitsVoters;
   private final Set<PeerMessage.Read> awaited = new LinkedHashSet<>();
   private int nextFile;
   private long nextOffset;
@@ -67,6 +73,7 @@ final class CheckpointFetch {
    * Ends with a verified, durable copy or with a reason, and never while a file is being written.
    *
    * @param patienceTicks how long a source that has lost the lead may take to make its offer
+   * @param greet greets the peers at once
    */
   CheckpointFetch(
       Member source,
@@ -76,8 +83,10 @@ final class CheckpointFetch {
       Supplier<Checkpoint> own,
       Environment environment,
       Peers peers,
+      Runnable greet,
       Consumer<Checkpoint> copied,
       Consumer<String> failed) {
+    this.greet = greet;
     this.copied = copied;
     this.failed = failed;
     this.source = source;
@@ -97,14 +106,38 @@ final class CheckpointFetch {
     manifest = offer.manifest();
     if (manifest.bytes() > environment.disk().freeBytes()) {
       fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
-    } else {
+    } else if (request.fresh()) {
       silentTicks = 0;
-      LOG.info(
-          "copying the checkpoint at {}, of {} MiB",
-          manifest.mark().position(),
-          manifest.bytes() >> 20);
-      inBackground(() -> share(offer.manifest()), () -> advance(offer.manifest()));
+      awaitsVoters = true;
+      peers.beginRefill(manifest.cluster(), newFolder(manifest));
+      greet.run();
+    } else {
+      copy(manifest);
     }
+  }
+
+  /** A peer's greeting has come. */
+  void greeted() {
+    Manifest contents = manifest;
+    if (awaitsVoters
+        && contents != null
+        && peers.majorityKnows(newFolder(contents), contents.mark().voters())) {
+      awaitsVoters = false;
+      copy(contents);
+    }
+  }
+
+  private Incarnation newFolder(Manifest contents) {
+    return Incarnation.first(contents.mark().position(), request.transfer());
+  }
+
+  private void copy(Manifest contents) {
+    silentTicks = 0;
+    LOG.info(
+        "copying the checkpoint at {}, of {} MiB",
+        contents.mark().position(),
+        contents.bytes() >> 20);
+    inBackground(() -> share(contents), () -> advance(contents));
   }
 
   /** A file that this node has already is not fetched. */
@@ -146,6 +179,10 @@ final class CheckpointFetch {
         fail(SILENT);
       } else {
         peers.send(source, request);
+      }
+    } else if (awaitsVoters) {
+      if (++silentTicks >= MAX_SILENT_TICKS) {
+        fail("too few members have heard of the refill");
       }
     } else if (!awaited.isEmpty()) {
       silentTicks++;

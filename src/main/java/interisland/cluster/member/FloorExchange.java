@@ -1,5 +1,6 @@
 package interisland.cluster.member;
 
+import interisland.base.time.Loop;
 import interisland.cluster.apply.Proposer;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage.GivenFloor;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FloorExchange {
   private final Member self;
+  private final Loop loop;
   private final Peers peers;
   private final Proposer proposer;
   private final Readers readers;
@@ -24,9 +26,17 @@ final class FloorExchange {
   private @Nullable GivenFloor given;
   private boolean taken;
 
+  /** How often the floor was found to be too low, and the last of those times that is made good. */
+  private int losses;
+
+  private int regained;
+  private boolean regaining;
+
   /** The nonce must differ at each start. */
-  FloorExchange(Member self, Peers peers, Proposer proposer, Readers readers, long nonce) {
+  FloorExchange(
+      Member self, Loop loop, Peers peers, Proposer proposer, Readers readers, long nonce) {
     this.self = self;
+    this.loop = loop;
     this.peers = peers;
     this.proposer = proposer;
     this.readers = readers;
@@ -73,5 +83,33 @@ final class FloorExchange {
       taken = true;
       readers.takeFloor(given.floor());
     }
+    if (regained < losses && !regaining && proposer.isCurrent()) {
+      regain(losses);
+    }
+  }
+
+  /**
+   * Another folder has counted as this member, so the floor that this process has may be too low.
+   */
+  void lose() {
+    losses++;
+    readers.loseFloor();
+  }
+
+  /** The node is in the log again. As at a start, a read through the log makes its view a floor. */
+  private void regain(int loss) {
+    regaining = true;
+    var _ =
+        proposer
+            .barrier()
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  regaining = false;
+                  if (failure == null && loss == losses) {
+                    regained = loss;
+                    readers.regainFloor();
+                  }
+                },
+                loop);
   }
 }

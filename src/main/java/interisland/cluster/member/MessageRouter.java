@@ -38,8 +38,8 @@ record MessageRouter(
     /** Whether the node's state is known to be wrong, and it waits to leave the log. */
     boolean isAstray();
 
-    /** Leaves the log for good with this folder, to be refilled. */
-    void distrust(String why);
+    /** The node has forgotten something. It leaves the log and the fence, to be refilled. */
+    void outdated(String why);
 
     /** Asks to be refilled, if the node waits for that, has consent and knows of a leader. */
     void recover();
@@ -51,19 +51,21 @@ record MessageRouter(
   void handle(Member from, PeerMessage message) {
     RaftDriver driver = node.raft();
     switch (message) {
-      case PeerMessage.Hello hello when !peers.confirms(hello.yours()) ->
-          node.distrust("is older than " + from.name() + " remembers");
+      case PeerMessage.Hello hello when !peers.confirms(hello.yours()) -> refutedBy(from);
+      case PeerMessage.AskDescent ask when !peers.confirms(ask.from()) -> refutedBy(from);
+      case PeerMessage.Remembered news when !peers.confirms(news.yours()) -> refutedBy(from);
       case PeerMessage.Hello hello -> {
         if (standing.voters(driver).contains(from)) {
           comparer.greeted(from, hello.doubt());
         }
         if (hello.condition() == Condition.RECOVERING) {
           peers.consentToRefill(from);
-          if (driver != null && driver.isLeader()) {
-            // A recovering peer learns whom to ask from a greeting.
+          if (driver != null) {
+            // A greeting tells a recovering peer whom to ask, and that its new folder is known.
             node.report();
           }
         }
+        catchUp.greeted();
         node.recover();
       }
       case PeerMessage.MayRefill _ -> {
@@ -90,6 +92,11 @@ record MessageRouter(
     switch (message) {
       case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
       case PeerMessage.Unheard _ -> driver.unheardBy(from);
+      case PeerMessage.AskDescent ask -> {
+        peers.send(from, new PeerMessage.Descends(ask.from()));
+        node.report();
+      }
+
       case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
       case PeerMessage.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
@@ -111,6 +118,10 @@ record MessageRouter(
           changes.asked(from, change, driver, node.logBase());
       default -> {}
     }
+  }
+
+  private void refutedBy(Member peer) {
+    node.outdated("is older than " + peer.name() + " remembers");
   }
 
   private void giveEffects(Member asker, PeerMessage.WantEffects want) {

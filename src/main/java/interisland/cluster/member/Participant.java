@@ -156,14 +156,20 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     this.votes = votes;
     random = new SplittableRandom(seed);
     clock = new RaftClock(environment.raft());
-    peers = new Peers(self, addresses, environment);
-    floors = new FloorExchange(self, peers, proposer, readers, random.nextLong());
+    peers = new Peers(self, addresses, environment, readers::know);
+    floors =
+        new FloorExchange(self, environment.raft(), peers, proposer, readers, random.nextLong());
     checkpoints = new CheckpointStore(data, environment);
     sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
     changes =
         new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
     catchUp =
-        new CatchUp(data, environment, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+        new CatchUp(
+            data,
+            environment,
+            peers,
+            this::report,
+            (copy, request) -> guarded(() -> install(copy, request)));
     standing = new StatusReporter(self, environment, peers, checkpoints);
     alarms = environment.alarms();
     provenance = new Provenance(data);
@@ -405,7 +411,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void forgot() {
-    distrust("lacks entries that this node acknowledged to the leader");
+    outdated("lacks entries that this node acknowledged to the leader");
+  }
+
+  @Override
+  public void outdated(String why) {
+    floors.lose();
+    distrust(why);
   }
 
   /**
@@ -651,8 +663,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  @Override
-  public void distrust(String why) {
+  private void distrust(String why) {
     awaitCheckpoint(why);
     try {
       data.distrust();
@@ -679,12 +690,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  private void install(Checkpoint copy, boolean fresh) {
-    if (fresh && condition == Condition.RECOVERING) {
+  private void install(Checkpoint copy, PeerMessage.Fetch request) {
+    if (request.fresh() && condition == Condition.RECOVERING) {
       provenance.copying();
-      data.refill(copy, random.nextLong());
+      data.refill(copy, request.transfer(), peers::passOn);
       damagedBefore = false;
-    } else if (!fresh
+    } else if (!request.fresh()
         && raft != null
         && copy.position() > (proposer.isCurrent() ? raft.committed() : effects.reached())) {
       provenance.copying();

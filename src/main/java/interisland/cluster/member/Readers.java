@@ -1,6 +1,8 @@
 package interisland.cluster.member;
 
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.Member;
 import interisland.cluster.log.Showable;
 import java.util.Optional;
 
@@ -39,4 +41,13 @@ public interface Readers {
 
   /** On the raft loop, as the state loop is busy: a peer has given this node its first floor. */
   default void takeFloor(Floor floor) {}
+
+  /** On the raft loop: a member, which may be this node, now counts only as this folder. */
+  default void know(Member member, Incarnation folder) {}
+
+  /** On the raft loop: this node's floor may be too low, so it must count in no round. */
+  default void loseFloor() {}
+
+  /** On the raft loop: the node has since read through the log, so its newest view is a floor. */
+  default void regainFloor() {}
 }

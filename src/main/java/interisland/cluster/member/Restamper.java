@@ -70,7 +70,9 @@ final class Restamper {
   }
 
   private void renew(Stamp stamp) {
-    Incarnation next = log.nextIncarnation(random.nextLong());
+    Incarnation next =
+        peers.began(log.self()) ? log.nextIncarnation() : log.beginRun(random.nextLong());
+    peers.prepare(next);
     stamp.apply(environment.disk(), log);
     peers.speakFor(log, next);
     stampedAppends = log.appends();

@@ -13,7 +13,9 @@ import interisland.cluster.log.Members;
 import interisland.cluster.log.Operation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,6 +52,11 @@ public record PeerEnvelope(
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Unheard _ -> out.u8('u');
           case PeerMessage.MayRefill _ -> out.u8('y');
+          case PeerMessage.AskDescent ask -> ask.from().write(out.u8('i'));
+          case PeerMessage.Descends reply -> reply.from().write(out.u8('I'));
+          case PeerMessage.Introduction both ->
+              write(write(out.u8('G'), both.folders()), both.hello());
+          case PeerMessage.Remembered news -> news.yours().write(out.u8('r'));
           case PeerMessage.WantEffects want ->
               out.u8('e').varint(want.after()).u8(bit(want.mayFetch()));
           case PeerMessage.EffectFrames some ->
@@ -101,23 +108,14 @@ public record PeerEnvelope(
     return switch (in.u8()) {
       case 'R' -> new PeerMessage.Raft(in.sized());
       case 'W' -> new PeerMessage.Forward(in.sized());
-      case 'H' ->
-          new PeerMessage.Hello(
-              CONDITIONS.get(in.count(CONDITIONS.size() - 1)),
-              in.u8() != 0,
-              in.u8() != 0,
-              in.varint(),
-              Members.readAll(in),
-              Incarnation.read(in),
-              alarms(in),
-              in.u8() != 0,
-              in.u8() != 0,
-              in.remaining() > 0
-                  ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in))
-                  : null);
+      case 'H' -> hello(in);
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'u' -> new PeerMessage.Unheard();
       case 'y' -> new PeerMessage.MayRefill();
+      case 'i' -> new PeerMessage.AskDescent(Incarnation.read(in));
+      case 'I' -> new PeerMessage.Descends(Incarnation.read(in));
+      case 'G' -> new PeerMessage.Introduction(folders(in), hello(in));
+      case 'r' -> new PeerMessage.Remembered(Incarnation.read(in));
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
       case 'f' -> new PeerMessage.EffectFrames(in.varint(), ByteBuffer.wrap(in.sized()));
       case 'S' -> new PeerMessage.Shortcut(in.varint());
@@ -151,6 +149,34 @@ public record PeerEnvelope(
     write(out, hello.alarms()).u8(bit(hello.leaving())).u8(bit(hello.returning()));
     PeerMessage.Doubt doubt = hello.doubt();
     return doubt == null ? out : doubt.slice().write(write(out, doubt.parts()));
+  }
+
+  private static PeerMessage.Hello hello(ByteReader in) {
+    return new PeerMessage.Hello(
+        CONDITIONS.get(in.count(CONDITIONS.size() - 1)),
+        in.u8() != 0,
+        in.u8() != 0,
+        in.varint(),
+        Members.readAll(in),
+        Incarnation.read(in),
+        alarms(in),
+        in.u8() != 0,
+        in.u8() != 0,
+        in.remaining() > 0 ? new PeerMessage.Doubt(parts(in), Operation.Compare.read(in)) : null);
+  }
+
+  private static ByteWriter write(ByteWriter out, Map<Member, Incarnation> folders) {
+    out.varint(folders.size());
+    folders.forEach((member, folder) -> folder.write(Members.write(out, member)));
+    return out;
+  }
+
+  private static Map<Member, Incarnation> folders(ByteReader in) {
+    Map<Member, Incarnation> folders = new LinkedHashMap<>();
+    for (int left = in.count(in.remaining()); left > 0; left--) {
+      folders.put(Members.read(in), Incarnation.read(in));
+    }
+    return folders;
   }
 
   private static ByteWriter write(ByteWriter out, Set<String> parts) {

@@ -59,8 +59,9 @@ public final class PeerInbox {
   private void deliver(byte[] bytes, boolean isNew, BiConsumer<Member, PeerMessage> taker) {
     try {
       PeerEnvelope envelope = PeerEnvelope.decode(bytes);
-      if (peers.admit(envelope, isNew)) {
-        taker.accept(envelope.sender(), envelope.message());
+      PeerMessage message = peers.admit(envelope, isNew);
+      if (message != null) {
+        taker.accept(envelope.sender(), message);
       }
     } catch (MalformedException e) {
       NodeAlarm.PEER_PROTOCOL.report(environment.alarms(), self, e.getMessage());

@@ -54,6 +54,17 @@ public sealed interface PeerMessage {
   /** The sender has durably agreed that the receiver is refilled at the address that it has now. */
   record MayRefill() implements PeerMessage {}
 
+  /** The receiver has started again, and is ignored until it says that it has been through this. */
+  record AskDescent(Incarnation from) implements PeerMessage {}
+
+  record Descends(Incarnation from) implements PeerMessage {}
+
+  /** A greeting with the folders that its sender knows, for a peer that lists its runs. */
+  record Introduction(Map<Member, Incarnation> folders, Hello hello) implements PeerMessage {}
+
+  /** What a third member remembers of the receiver, which it may be unable to reach. */
+  record Remembered(Incarnation yours) implements PeerMessage {}
+
   /**
    * A returning node asks the leader for {@link Effects}. If {@code mayFetch}, the answer may be a
    * {@link Shortcut}.

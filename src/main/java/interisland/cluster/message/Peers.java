@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,9 +37,14 @@ public final class Peers {
   private static final AlarmKind FOREIGN = AlarmKind.FOREIGN_CLUSTER;
 
   private static final class Peer {
-    Incarnation incarnation = Incarnation.NONE;
     @Nullable Hello hello;
     long heardNanos;
+
+    /** Whether its last greeting named a folder. */
+    boolean hasFolder;
+
+    /** Whether its last message showed that it runs a later version than 0.5. */
+    boolean listsRuns;
 
     /** When a message in its name last came from an address that is not believed. */
     @Nullable Long strayNanos;
@@ -52,13 +58,27 @@ public final class Peers {
   private final Seats seats;
   private final Environment environment;
   private final Map<Member, Peer> known = new LinkedHashMap<>();
-  private Map<Member, Incarnation> recalled = Map.of();
+  private final KnownFolders folders;
+  private final BiConsumer<Member, Incarnation> fence;
   private volatile long cluster;
   private volatile Incarnation incarnation = Incarnation.NONE;
   private boolean heard;
   private @Nullable LogStore log;
 
-  public Peers(Member self, AddressBook addresses, Environment environment) {
+  /** The folder for which this process counts in the fence, also while it is out of the log. */
+  private Incarnation lastOwn = Incarnation.NONE;
+
+  /** Whether only a refill that is under way ties this node to its cluster. */
+  private boolean clusterOnTrial;
+
+  /** {@code fence} is told each member's latest incarnation, and this node's own. */
+  public Peers(
+      Member self,
+      AddressBook addresses,
+      Environment environment,
+      BiConsumer<Member, Incarnation> fence) {
+    this.fence = fence;
+    folders = new KnownFolders(self, fence);
     this.self = self;
     this.addresses = addresses;
     this.environment = environment;
@@ -74,12 +94,16 @@ public final class Peers {
   }
 
   public void setCluster(long cluster) {
+    if (cluster != this.cluster) {
+      folders.clear();
+    }
     this.cluster = cluster;
+    clusterOnTrial = false;
   }
 
   /** What a log remembers of the peers is true, even if the log is not trusted. */
   public void recall(LogStore source) {
-    recalled = source.peers();
+    source.peers().forEach(folders::learn);
     seats.recall(source);
   }
 
@@ -87,17 +111,69 @@ public final class Peers {
   public boolean allAccept(List<Member> voters) {
     return voters.stream()
         .filter(voter -> !voter.equals(self))
-        .map(this::current)
-        .allMatch(hello -> hello != null && hello.yours().equals(incarnation));
+        .allMatch(voter -> knows(voter, incarnation));
+  }
+
+  /** Whether a majority of the voters, without this node, durably know it as this folder. */
+  public boolean majorityKnows(Incarnation folder, List<Member> voters) {
+    return voters.stream()
+            .filter(running()::containsKey)
+            .filter(voter -> knows(voter, folder))
+            .count()
+        > voters.size() / 2;
+  }
+
+  private boolean knows(Member peer, Incarnation folder) {
+    Hello hello = current(peer);
+    return hello != null && hello.yours().equals(folder);
+  }
+
+  /**
+   * Speaks for the folder that a refill is about to make. A peer that hears this refuses all of the
+   * member's earlier folders.
+   */
+  public void beginRefill(long of, Incarnation folder) {
+    if (log == null) {
+      clusterOnTrial = cluster == 0;
+      cluster = of;
+      prepare(folder);
+      incarnation = folder;
+    }
+  }
+
+  /** The refill is over, whether or not it made a folder. */
+  public void endRefill() {
+    if (log == null) {
+      incarnation = Incarnation.NONE;
+      setCluster(clusterOnTrial ? 0 : cluster);
+    }
+  }
+
+  /** Gives a new folder's log all that this node knows of its peers. */
+  public void passOn(LogStore fresh) {
+    folders.copyTo(fresh);
+    seats.copyTo(fresh);
+  }
+
+  /** Whether it is this process that began a folder's last run. */
+  public boolean began(Incarnation run) {
+    return lastOwn.sharesRunWith(run);
+  }
+
+  /**
+   * Has the fence use this node's next incarnation already. Otherwise peers that hear of it would
+   * drop the fence's datagrams that are still on their way.
+   */
+  public void prepare(Incarnation next) {
+    lastOwn = next;
+    fence.accept(self, next);
   }
 
   /** Speaks for a trusted log from now on, and keeps in it what peers have shown of themselves. */
   public void speakFor(LogStore trusted, Incarnation durable) {
     if (log == null) {
-      for (Peer peer : known.values()) {
-        peer.incarnation = Incarnation.NONE;
-        peer.consentNanos = null;
-      }
+      known.values().forEach(peer -> peer.consentNanos = null);
+      folders.keepIn(trusted);
       seats.keepIn(trusted);
     }
     log = trusted;
@@ -107,6 +183,7 @@ public final class Peers {
 
   public void detach() {
     log = null;
+    folders.keepIn(null);
     seats.keepIn(null);
     incarnation = Incarnation.NONE;
   }
@@ -121,16 +198,16 @@ public final class Peers {
   }
 
   /**
-   * Whether to act on a message: not if it is for another node, or from another cluster, an unknown
+   * The message to act on: none if it is for another node, or from another cluster, an unknown
    * address or an older copy of a node.
    *
    * @param isNew false for the last message of a connection that has closed, which is no sign of
    *     life
    */
-  boolean admit(PeerEnvelope envelope, boolean isNew) {
+  @Nullable PeerMessage admit(PeerEnvelope envelope, boolean isNew) {
     Member sender = envelope.sender();
     if (sender.equals(self) || (known.size() >= MAX_PEERS && !known.containsKey(sender))) {
-      return false;
+      return null;
     }
     Peer peer = known.computeIfAbsent(sender, _ -> new Peer());
     long heardBefore = peer.heardNanos;
@@ -145,7 +222,7 @@ public final class Peers {
               FOREIGN,
               sender.name(),
               "it was founded apart from this node, or from other files; empty the data folder of whichever node is wrong");
-      return false;
+      return null;
     }
     Seats.Claim claim =
         isNew ? seats.claim(sender, envelope.address(), envelope.incarnation()) : Seats.Claim.TAKEN;
@@ -165,29 +242,37 @@ public final class Peers {
                       .formatted(envelope.address(), self.name())
                   : "it speaks from %s, but a machine at %s may have been refilled in its place; stop one, empty the other's data folder, and use `member replace`"
                       .formatted(envelope.address(), addresses.of(sender)));
-      return false;
+      return null;
     }
     if (!envelope.address().equals(addresses.of(sender))) {
       // A machine that was refused above has hung up.
-      return false;
+      return null;
     }
     if (!envelope.receiver().equals(self)) {
       // The message is for whoever had this address before. Our next greeting puts that right.
-      return false;
+      return null;
     }
+    boolean hasFolder = !envelope.incarnation().equals(Incarnation.NONE);
+    peer.listsRuns = envelope.incarnation().isListed();
     PeerMessage message = envelope.message();
-    boolean vouched = !envelope.incarnation().equals(Incarnation.NONE);
-    if (vouched && log != null && !envelope.incarnation().equals(peer.incarnation)) {
-      peer.incarnation = log.incarnationOf(sender);
-      if (envelope.incarnation().contradicts(peer.incarnation)) {
-        return false;
+    if (message instanceof PeerMessage.Introduction introduction) {
+      if (cluster != 0) {
+        introduction.folders().forEach(this::introduce);
       }
-      peer.incarnation = envelope.incarnation();
-      log.remember(sender, peer.incarnation);
+      message = introduction.hello();
+    }
+    if (hasFolder && cluster != 0 && !admitFolder(envelope, isNew)) {
+      // What a folder remembers of this node is true, whether or not that folder counts.
+      return switch (message) {
+        case Hello hello -> new PeerMessage.Remembered(hello.yours());
+        case PeerMessage.AskDescent ask -> ask;
+        default -> null;
+      };
     }
     if (message instanceof Hello hello) {
       peer.hello = hello;
-      if (vouched && log != null) {
+      peer.hasFolder = hasFolder;
+      if (hasFolder && log != null) {
         seats.settled(sender);
       }
       environment.alarms().clear(FOREIGN, sender.name());
@@ -195,7 +280,35 @@ public final class Peers {
         environment.alarms().clear(AlarmKind.PEER_ADDRESS, sender.name());
       }
     }
-    return true;
+    return message;
+  }
+
+  /** Whether the sender's folder is known to follow the last that spoke in its name. */
+  private boolean admitFolder(PeerEnvelope envelope, boolean mayAsk) {
+    Incarnation folder = envelope.incarnation();
+    Incarnation last = folders.of(envelope.sender());
+    if (folder.follows(last) || envelope.message().equals(new PeerMessage.Descends(last))) {
+      folders.accept(envelope.sender(), folder);
+      return true;
+    }
+    if (mayAsk
+        && !folder.contradicts(last)
+        && !(envelope.message() instanceof PeerMessage.AskDescent)) {
+      send(envelope.sender(), new PeerMessage.AskDescent(last));
+    }
+    return false;
+  }
+
+  /**
+   * Takes a third member's memory of a peer. On an island of five, this node could otherwise make a
+   * majority of an old folder and the one member that knows better.
+   */
+  private void introduce(Member peer, Incarnation remembered) {
+    folders.learn(peer, remembered);
+    Peer heardPeer = known.get(peer);
+    if (heardPeer != null && heardPeer.listsRuns && !folders.of(peer).follows(remembered)) {
+      send(peer, new PeerMessage.Remembered(remembered));
+    }
   }
 
   private boolean isImpersonated(Peer peer) {
@@ -208,7 +321,7 @@ public final class Peers {
 
   /** Tells a peer which waits to be refilled that it may be; see {@link Seats}. */
   public void consentToRefill(Member peer) {
-    if (seats.consent(peer)) {
+    if (!requireNonNull(known.get(peer)).hasFolder && seats.consent(peer)) {
       send(peer, new PeerMessage.MayRefill());
     }
   }
@@ -233,14 +346,18 @@ public final class Peers {
 
   /** Checks what a peer remembers of this node. Returns false if our folder is older than that. */
   public boolean confirms(Incarnation remembered) {
-    if (log == null) {
-      return true;
-    }
-    if (!heard && remembered.equals(incarnation)) {
+    if (log != null && !heard && remembered.equals(incarnation)) {
       heard = true;
       log.setSelf(incarnation, true);
     }
-    return !incarnation.contradicts(remembered);
+    boolean current =
+        log == null
+            ? lastOwn.equals(Incarnation.NONE) || !lastOwn.contradicts(remembered)
+            : incarnation.follows(remembered) || log.descendsFrom(remembered);
+    if (!current) {
+      lastOwn = Incarnation.NONE;
+    }
+    return current;
   }
 
   /** Greets the voters, the configured members and whoever has spoken lately. */
@@ -269,13 +386,10 @@ public final class Peers {
       if (peer != null && silentMs(peer) > REACHABLE_MS) {
         environment.network().doubt(addresses.of(member));
       }
-      boolean heardOf = peer != null && !peer.incarnation.equals(Incarnation.NONE);
+      Hello own = hello.apply(folders.of(member));
       send(
           member,
-          hello.apply(
-              heardOf
-                  ? requireNonNull(peer).incarnation
-                  : recalled.getOrDefault(member, Incarnation.NONE)));
+          peer != null && peer.listsRuns ? new PeerMessage.Introduction(folders.all(), own) : own);
     }
   }
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A second trusted folder for a member comes only from a refill, which needs the consent of a
  * majority of the voters. A node that has consented follows that member to no other address until
- * it has heard from the new folder, and after that it recognizes the old one. So every majority has
- * a node that refuses the old folder. The raft loop owns it.
+ * it has heard the new folder's name, and after that it recognizes the old one. The raft loop owns
+ * it.
  */
 final class Seats {
   /** What becomes of a message from some address. */
@@ -47,9 +47,13 @@ final class Seats {
   void keepIn(@Nullable LogStore trusted) {
     log = trusted;
     if (trusted != null && !trusted.whereabouts().equals(known)) {
-      known.forEach(trusted::remember);
+      copyTo(trusted);
       trusted.sync();
     }
+  }
+
+  void copyTo(LogStore other) {
+    known.forEach(other::remember);
   }
 
   /** Judges a peer's claim to be at an address, and follows it there if that is safe. */
@@ -74,7 +78,7 @@ final class Seats {
     return log != null;
   }
 
-  /** The log now remembers the trusted folder from which a peer speaks. */
+  /** The log now remembers the folder for which a peer speaks. */
   void settled(Member peer) {
     if (isRefilling(peer)) {
       note(peer, new Whereabouts(addresses.of(peer), false));

@@ -2,6 +2,8 @@ package interisland.node.gateway;
 
 import interisland.cluster.fence.Fence;
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.Member;
 import interisland.cluster.log.Showable;
 import interisland.cluster.member.Readers;
 import interisland.cluster.state.IslandState;
@@ -37,6 +39,21 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
   @Override
   public void takeFloor(Floor floor) {
     fence.count(founding(floor.epoch()), floor);
+  }
+
+  @Override
+  public void know(Member member, Incarnation folder) {
+    fence.know(member, folder);
+  }
+
+  @Override
+  public void loseFloor() {
+    fence.loseFloor();
+  }
+
+  @Override
+  public void regainFloor() {
+    fence.regainFloor();
   }
 
   private String founding(long epoch) {

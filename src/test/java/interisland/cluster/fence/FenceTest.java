@@ -34,6 +34,19 @@ class FenceTest {
   }
 
   @Test
+  void aNodeThatHasLostItsFloorCountsInNoRoundUntilItHasAnother() {
+    island.node("b").host.kill();
+    island.node("c").fence.loseFloor();
+    assertThat(within(1000, island.node("c").lookUp())).isCompletedExceptionally();
+    assertThat(within(1000, island.node("a").lookUp())).isCompletedExceptionally();
+    long newest = island.commit();
+    island.scheduler.runFor(10);
+    island.node("c").fence.regainFloor();
+    island.scheduler.runFor(300);
+    assertThat(within(10, island.node("a").lookUp())).isCompletedWithValue(newest);
+  }
+
+  @Test
   void aLoneNodeSendsNothing() {
     FenceIsland lone = new FenceIsland(1, "a");
     CompletableFuture<View> read = lone.node("a").fence.readAtLeast(lone.commit());

@@ -82,6 +82,9 @@ class PeerEnvelopeTest {
           new PeerMessage.Unsound(1),
           new PeerMessage.Unheard(),
           new PeerMessage.MayRefill(),
+          new PeerMessage.AskDescent(INCARNATION),
+          new PeerMessage.Descends(INCARNATION),
+          new PeerMessage.Remembered(INCARNATION),
           new PeerMessage.AskNoted(-2, new Operation.Replacing("old", MEMBER), true),
           new PeerMessage.Noted(-2, true),
           new PeerMessage.Digest(

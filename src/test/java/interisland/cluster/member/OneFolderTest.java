@@ -1,0 +1,155 @@
+package interisland.cluster.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.KnownBug;
+import interisland.base.store.Folders;
+import interisland.base.store.MemoryDisk;
+import interisland.cluster.member.SimulatedIsland.Node;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Of all the folders that have been a member's, only the latest counts in the log. */
+class OneFolderTest {
+  private SimulatedIsland island;
+  private Node a;
+  private Node b;
+  private Node c;
+
+  @Test
+  void aDiskThatComesBackAfterARefillIsRefusedByAPeerThatMissedItsEnd() {
+    start(3);
+    MemoryDisk unmounted = beginRefillOfC();
+    b.kill();
+    island.assertConverges();
+    a.kill();
+    c.restartOn(unmounted);
+    b.start();
+    assertWaitsFor(a);
+  }
+
+  @Test
+  void aDiskThatComesBackBeforeAnyCopyBeganStillCounts() {
+    start(3);
+    a.state.pause(); // It consents, but writes no checkpoint.
+    MemoryDisk unmounted = c.disk;
+    c.restartOn(new MemoryDisk());
+    island.run(1500);
+    a.kill();
+    c.restartOn(unmounted);
+    island.assertConverges();
+  }
+
+  @Test
+  void aDiskThatComesBackDuringTheCopyIsRefilledInTurn() {
+    start(3);
+    c.restartOn(beginRefillOfC());
+    island.assertConverges();
+    assertThat(c.disk.root().resolve("set-aside")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "20, true", "1, true"})
+  void aSnapshotIsFoundOutHoweverOftenItStarts(int starts, boolean cutFromTheWitness) {
+    start(5);
+    Node ignorant = island.followers().get(2);
+    Node witness = island.followers().get(3);
+    ignorant.kill();
+    c.kill();
+    MemoryDisk snapshot = c.disk.snapshot();
+    c.start();
+    island.assertConverges();
+    island.run(1000);
+    witness.kill();
+    island.write(a, 1);
+    Stream.of(a, b, c).forEach(Node::kill);
+    ignorant.start();
+    for (int start = 0; start < starts; start++) {
+      c.restartOn(snapshot);
+      island.run(2000);
+    }
+    witness.start();
+    if (cutFromTheWitness) {
+      island.network.cut(witness.member.address(), c.member.address());
+    }
+    island.run(1000);
+    assertThat(c.alarmKinds()).contains("untrusted-folder");
+    assertWaitsFor(a, b);
+  }
+
+  @Test
+  void aMemberThatIsFormedAgainIsRefusedByAPeerThatOnlyHeardOfIt() {
+    startWithoutA();
+    b.kill();
+    a.start();
+    island.assertConverges();
+    island.run(1000);
+    a.kill();
+    b.start();
+    formBAgainAfterAWrite();
+    assertWaitsFor(c);
+  }
+
+  @Test
+  @KnownBug("formed-again-beside-a-member-that-never-ran")
+  void aMemberThatIsFormedAgainMakesNoMajorityWithOneThatNeverRan() {
+    startWithoutA();
+    
+    formBAgainAfterAWrite();
+    island.run(10_000);
+    assertThat(a.serves()).as("formed-again-beside-a-member-that-never-ran").isFalse();
+  }
+
+  private void start(int size) {
+    island = new SimulatedIsland(1, size);
+    island.assertConverges();
+    a = island.leader();
+    b = island.followers().get(0);
+    c = island.followers().get(1);
+    island.run(3000);
+  }
+
+  private void startWithoutA() {
+    island = new SimulatedIsland(1, 3);
+    a = island.nodes.get(0);
+    b = island.nodes.get(1);
+    c = island.nodes.get(2);
+    a.kill();
+    island.assertConverges();
+  }
+
+  private void formBAgainAfterAWrite() {
+    island.assertConverges();
+    c.kill();
+    MemoryDisk formed = new MemoryDisk();
+    Founding.found(formed, island.members(), ChainMachine.first("input"));
+    island.forgetHistory();
+    b.restartOn(formed);
+    a.start();
+  }
+
+  /** Starts C on an empty disk, runs until a file has come, and returns the disk that it had. */
+  private MemoryDisk beginRefillOfC() {
+    MemoryDisk own = c.disk;
+    c.restartOn(new MemoryDisk());
+    island.await(
+        "a file",
+        () ->
+            Folders.list(c.disk.root().resolve("scratch")).stream()
+                .anyMatch(incoming -> !Folders.list(incoming).isEmpty()),
+        5000);
+    return own;
+  }
+
+  /** Nobody serves until the members that hold the last write are back, and that is kept. */
+  private void assertWaitsFor(Node... holders) {
+    island.run(10_000);
+    assertThat(island.nodes).noneMatch(Node::serves);
+    island.network.heal();
+    List.of(holders).forEach(Node::start);
+    island.assertConverges();
+  }
+}
