@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -219,6 +220,21 @@ public final class Applier {
             });
   }
 
+  /**
+   * As {@link Proposer#barrier}, but past the ruling on each vote to skip. A member that is
+   * refilled from there can have forgotten no vote that still counts. Any thread may call.
+   */
+  public CompletableFuture<Long> undisputedBarrier() {
+    return proposer
+        .barrier()
+        .thenComposeAsync(
+            position ->
+                failures.contestVotes()
+                    ? undisputedBarrier()
+                    : CompletableFuture.completedFuture(position),
+            environment.state());
+  }
+
   private void follow(LogStore source, Checkpoint checkpoint) {
     log = source;
     failures.follow(source);
@@ -288,12 +304,20 @@ public final class Applier {
             state.cluster(),
             environment.state()::nanos,
             after -> environment.raft().execute(() -> listener.wantsEffects(after)));
+    if (hasOrderAhead(source)) {
+      way.end();
+    }
     returning = way;
     watchDraft(way);
   }
 
+  /** Effects would pass an entry that was ordered skipped, and leave the order without a ruling. */
+  private boolean hasOrderAhead(LogStore source) {
+    return source.orderedSkips().stream().anyMatch(entry -> entry > drafted);
+  }
+
   private void redoOwn(LogStore source, boolean all) {
-    if (source.orderedSkip() <= drafted) {
+    if (!hasOrderAhead(source)) {
       stretches.redoOwn(mark -> holds(source, mark), all);
       drafted = state.mark().position();
     }
@@ -425,7 +449,7 @@ public final class Applier {
                 });
       }
       case SKIP -> {
-        passed(entry, state.skip(entry, failures.ruledAt(entry.position())), start);
+        passed(entry, failures.skip(entry), start);
         schedule.want(applied);
       }
       case APPLY -> {

@@ -3,6 +3,7 @@ package interisland.cluster.apply;
 import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.log.Environment;
+import interisland.cluster.log.LogRecord;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
@@ -12,8 +13,10 @@ import interisland.cluster.log.Tally;
 import interisland.cluster.log.Tally.Ruling;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,9 +66,9 @@ public final class FailedEntries {
   private final Runnable overruled;
   private final Map<Long, Case> cases = new HashMap<>();
   private long perhapsApplied;
-  private boolean insisting;
+  private final Set<Long> insisting = new HashSet<>();
   private long lastSkipped;
-  private long ordered;
+  private List<Long> ordered = List.of();
 
   /** {@code overruled} is told if the island skipped an entry that this node had applied. */
   public FailedEntries(
@@ -85,9 +88,9 @@ public final class FailedEntries {
 
   void follow(LogStore log) {
     perhapsApplied = Math.max(perhapsApplied, log.lastAtOpening());
-    ordered = log.orderedSkip();
-    if (ordered != 0) {
-      cases.putIfAbsent(ordered, new Case(ordered, "an operator's order", true, nanos()));
+    ordered = log.orderedSkips();
+    for (long entry : ordered) {
+      cases.putIfAbsent(entry, new Case(entry, "an operator's order", true, nanos()));
     }
   }
 
@@ -135,9 +138,21 @@ public final class FailedEntries {
     return ruling;
   }
 
-  /** The position of the verdict that decided what {@link #rule} has given for an entry. */
-  long ruledAt(long position) {
-    return requireNonNull(cases.get(position)).readThrough;
+  /** Passes an entry for which {@link #rule} has given SKIP. */
+  ReplicatedState.Outcome skip(LogRecord entry) {
+    Case closed = requireNonNull(cases.get(entry.position()));
+    return state.skip(entry, closed.readThrough, closed.tally.mayHaveApplied());
+  }
+
+  /** Says that this node applied each entry whose votes await a ruling. Returns whether any do. */
+  boolean contestVotes() {
+    List<Long> disputed = state.entriesRuled(Ruling.WAIT);
+    disputed.forEach(this::sayApplied);
+    return !disputed.isEmpty();
+  }
+
+  private void sayApplied(long position) {
+    toLog.accept(new Verdict(self, position, 0, false));
   }
 
   void applied(long position, ReplicatedState.Outcome outcome) {
@@ -146,36 +161,42 @@ public final class FailedEntries {
       if (ruling == Ruling.SKIP) {
         overruled.run();
       } else if (ruling == Ruling.WAIT) {
-        toLog.accept(new Verdict(self, disputed, 0));
+        sayApplied(disputed);
       }
     }
     reached(position);
   }
 
   /**
-   * Looks for the ruling on this node's vote in a state, however the node came by that. A node
+   * Looks for the rulings on this node's votes in a state, however the node came by that. A node
    * skips an entry before it gets to the verdict that decided so. Up to there, an overruled peer's
    * views still hold the entry.
    */
   void reached(long position) {
-    long voted = votes.showable().limit();
-    if (position < voted || position < state.lastRuling()) {
+    if (position < votes.showable().limit() || position < state.lastRuling()) {
       return;
     }
-    if (state.tally(voted).ruling() != Ruling.WAIT) {
-      votes.ruled(state.lastRuling());
-    } else if (!insisting) {
-      insisting = true;
-      environment.state().schedule(REPEAT_MS, () -> insist(voted));
+    List<Long> open =
+        votes.showable().votes().stream()
+            .filter(entry -> state.tally(entry).ruling() == Ruling.WAIT)
+            .toList();
+    if (!open.equals(votes.showable().votes())) {
+      votes.ruled(state.lastRuling(), open);
+    }
+    for (long voted : open) {
+      if (voted <= position && insisting.add(voted)) {
+        environment.state().schedule(REPEAT_MS, () -> insist(voted));
+      }
     }
   }
 
   /** A vote may have been lost in a restart, after which the entry did not fail again. */
   private void insist(long voted) {
-    insisting = votes.showable().limit() == voted;
-    if (insisting) {
-      toLog.accept(new Verdict(self, voted, 0));
+    if (votes.showable().votes().contains(voted)) {
+      sayApplied(voted);
       environment.state().schedule(REPEAT_MS, () -> insist(voted));
+    } else {
+      insisting.remove(voted);
     }
   }
 
@@ -183,9 +204,9 @@ public final class FailedEntries {
     int needed = nanos() - open.sinceNanos < UNANIMOUS_NANOS ? voters : voters / 2 + 1;
     if (needed != open.saidNeeded && nanos() - open.nextVerdictNanos >= 0) {
       open.nextVerdictNanos = nanos() + Duration.ofMillis(REPEAT_MS).toNanos();
-      Verdict vote = new Verdict(self, position, needed);
+      Verdict vote = new Verdict(self, position, needed, ordered.contains(position));
       if (!votes.cast(vote)) {
-        toLog.accept(position == ordered ? vote : new Verdict(self, position, Verdict.ASKS));
+        toLog.accept(vote.ordered() ? vote : new Verdict(self, position, Verdict.ASKS, false));
       }
     }
   }

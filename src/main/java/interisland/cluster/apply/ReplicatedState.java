@@ -58,7 +58,8 @@ public final class ReplicatedState {
   /** The state is to be digested now. */
   record Compared(Operation.Compare slice) implements Outcome {}
 
-  private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
+  /** A session is {@code torn} while it stages a command of which a part was skipped. */
+  private record Session(long id, long nonce, long nextBatch, long stagedBytes, boolean torn) {}
 
   private record Draft(Path storeFolder, ReplicatedMachine.Draft machine) {}
 
@@ -79,6 +80,8 @@ public final class ReplicatedState {
   private @Nullable Draft draft;
   private long cluster;
   private long lastSkipped;
+
+  private long overruled = Long.MAX_VALUE;
 
   /** Where the stretch of entries began whose effects are being noted. */
   private long stretchFrom;
@@ -156,15 +159,26 @@ public final class ReplicatedState {
   private void readMark(Checkpoint checkpoint, Store rows) {
     cluster = checkpoint.manifest().cluster();
     mark = checkpoint.manifest().mark();
-    lastSkipped = 0;
+    lastSkipped = entriesRuled(rows, Tally.Ruling.SKIP).stream().reduce(0L, Math::max);
+    overruled = Long.MAX_VALUE;
+  }
+
+  /** The disputed entries on which the verdicts that have been applied give this ruling. */
+  List<Long> entriesRuled(Tally.Ruling ruling) {
+    return entriesRuled(store, ruling);
+  }
+
+  private static List<Long> entriesRuled(Store rows, Tally.Ruling ruling) {
+    List<Long> entries = new ArrayList<>();
     Page.walk(
         rows,
         Keyspace.CONSENSUS.key(TALLIES).toBytes(),
         row -> {
-          if (Tally.decode(row.value()).ruling() == Tally.Ruling.SKIP) {
-            lastSkipped = ByteBuffer.wrap(row.key()).getLong(Keyspace.TABLE_BYTES);
+          if (Tally.decode(row.value()).ruling() == ruling) {
+            entries.add(ByteBuffer.wrap(row.key()).getLong(Keyspace.TABLE_BYTES));
           }
         });
+    return entries;
   }
 
   long cluster() {
@@ -174,6 +188,13 @@ public final class ReplicatedState {
   /** The last entry that this state has passed without its commands, or 0. */
   long lastSkipped() {
     return lastSkipped;
+  }
+
+  /**
+   * The first entry that this state holds though its island skipped it, or else the largest long.
+   */
+  long overruled() {
+    return overruled;
   }
 
   long stretchFrom() {
@@ -264,20 +285,28 @@ public final class ReplicatedState {
   }
 
   /**
-   * Passes the entry that follows {@link #mark} without its commands. Their session ends, so that
-   * none that was proposed after them applies.
+   * Passes the entry that follows {@link #mark} without its commands.
    *
    * @param ruledAt the position of the verdict that decided so
+   * @param mayHaveApplied whether the entry may have been applied once. Later commands of its
+   *     session may then have been acknowledged, so they still apply. Otherwise the session ends,
+   *     and its node has failed them all.
    */
-  public Outcome skip(LogRecord entry, long ruledAt) {
+  public Outcome skip(LogRecord entry, long ruledAt, boolean mayHaveApplied) {
     if (!(Operation.decode(entry.operation()) instanceof Batch batch)) {
       return apply(entry);
     }
     stretchDisputed = true;
     lastSkipped = entry.position();
     noteRuling(ruledAt);
-    endSession(batch.member());
-    store.put(tallyKey(entry.position()), new Tally(Tally.Ruling.SKIP, List.of()).encode());
+    if (mayHaveApplied) {
+      passOver(batch);
+    } else {
+      endSession(batch.member());
+    }
+    store.put(
+        tallyKey(entry.position()),
+        new Tally(Tally.Ruling.SKIP, List.of(), mayHaveApplied).encode());
     pass(entry, mark.voters());
     return new Nothing();
   }
@@ -300,6 +329,7 @@ public final class ReplicatedState {
     store.put(tallyKey(verdict.position()), after.encode());
     if (after.ruling() == Tally.Ruling.SKIP) {
       noteRuling(position);
+      overruled = Math.min(overruled, verdict.position());
     }
     return new Disputed(verdict.position(), after.ruling());
   }
@@ -383,7 +413,7 @@ public final class ReplicatedState {
       return new Nothing();
     }
     endSession(open.member());
-    save(open.member(), new Session(position, open.nonce(), 0, 0));
+    save(open.member(), new Session(position, open.nonce(), 0, 0, false));
     return new Opened(open, position);
   }
 
@@ -393,15 +423,34 @@ public final class ReplicatedState {
     return session != null && session.nonce() == open.nonce() ? session.id() : 0;
   }
 
+  /** The session whose next batch this is, if any. */
+  private @Nullable Session awaiting(Batch batch) {
+    Session session = session(batch.member());
+    return session != null
+            && session.id() == batch.session()
+            && session.nextBatch() == batch.number()
+        ? session
+        : null;
+  }
+
+  /** Takes a session past a batch, and gives up each command that has a piece in it. */
+  private void passOver(Batch batch) {
+    Session session = awaiting(batch);
+    if (session != null) {
+      store.deletePrefix(key(PARTS, batch.member()).toBytes());
+      boolean torn = batch.items().getLast().kind() == Item.Kind.PART;
+      save(batch.member(), new Session(session.id(), session.nonce(), batch.number() + 1, 0, torn));
+    }
+  }
+
   private Outcome run(Batch batch, long position) {
     Member member = batch.member();
-    Session session = session(member);
-    if (session == null
-        || session.id() != batch.session()
-        || session.nextBatch() != batch.number()) {
+    Session session = awaiting(batch);
+    if (session == null) {
       return new Nothing();
     }
     long staged = session.stagedBytes();
+    boolean torn = session.torn();
     List<Object> results = new ArrayList<>(batch.items().size());
     for (Item item : batch.items()) {
       switch (item.kind()) {
@@ -414,14 +463,18 @@ public final class ReplicatedState {
           byte[] command = staged == 0 ? item.bytes() : assemble(member, staged, item.bytes());
           staged = 0;
           try {
-            results.add(machine.apply(position, batch.time(), command));
+            results.add(
+                torn
+                    ? new Refusal(Refusal.Reason.UNAVAILABLE, "a part of the command was skipped")
+                    : machine.apply(position, batch.time(), command));
           } catch (Refusal refusal) {
             results.add(refusal);
           }
+          torn = false;
         }
       }
     }
-    save(member, new Session(session.id(), session.nonce(), batch.number() + 1, staged));
+    save(member, new Session(session.id(), session.nonce(), batch.number() + 1, staged, torn));
     return new Applied(batch, results);
   }
 
@@ -447,7 +500,8 @@ public final class ReplicatedState {
       return null;
     }
     ByteReader in = new ByteReader(value);
-    return new Session(in.varint(), in.u64(), in.varint(), in.varint());
+    return new Session(
+        in.varint(), in.u64(), in.varint(), in.varint(), in.remaining() > 0 && in.u8() != 0);
   }
 
   private void save(Member member, Session session) {
@@ -458,6 +512,7 @@ public final class ReplicatedState {
             .u64(session.nonce())
             .varint(session.nextBatch())
             .varint(session.stagedBytes())
+            .u8(session.torn() ? 1 : 0)
             .toBytes());
   }
 

@@ -2,6 +2,7 @@ package interisland.cluster.apply;
 
 import interisland.cluster.log.Operation.Verdict;
 import interisland.cluster.log.Showable;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,12 @@ public final class SkipVotes {
     return true;
   }
 
-  /** The vote has its ruling. Any node that gets to this position knows of every skip so far. */
-  synchronized void ruled(long position) {
-    var _ = confine(Showable.from(position));
+  /**
+   * All votes but the open ones have their rulings. Any node that gets to this position knows of
+   * every skip so far.
+   */
+  synchronized void ruled(long position, List<Long> open) {
+    var _ = confine(new Showable(position, open));
     keeper.keep(showable, null);
   }
 

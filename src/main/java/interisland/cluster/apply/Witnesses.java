@@ -30,6 +30,7 @@ public final class Witnesses {
   private final Member self;
   private final Loop loop;
   private final ReplicatedState state;
+  private final SkipVotes votes;
   private final BiConsumer<Member, PeerMessage> send;
   private final BooleanSupplier hearsMajority;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -46,11 +47,13 @@ public final class Witnesses {
       Member self,
       Loop loop,
       ReplicatedState state,
+      SkipVotes votes,
       BiConsumer<Member, PeerMessage> send,
       BooleanSupplier hearsMajority) {
     this.self = self;
     this.loop = loop;
     this.state = state;
+    this.votes = votes;
     this.send = send;
     this.hearsMajority = hearsMajority;
   }
@@ -94,7 +97,7 @@ public final class Witnesses {
 
   /** The state has moved on. */
   void applied() {
-    long position = state.mark().position();
+    long position = Math.min(state.mark().position(), ownLimit());
     owed.entrySet()
         .removeIf(
             each -> {
@@ -113,10 +116,15 @@ public final class Witnesses {
     fail("this node is catching up");
   }
 
+  /** A node is no witness of an entry that it has voted to skip, or that its island skipped. */
+  private long ownLimit() {
+    return Math.min(votes.showable().limit(), state.overruled()) - 1;
+  }
+
   private long through() {
     List<Member> voters = state.mark().voters();
     return voters.stream()
-        .map(voter -> voter.equals(self) ? Long.MAX_VALUE : reached.getOrDefault(voter, 0L))
+        .map(voter -> voter.equals(self) ? ownLimit() : reached.getOrDefault(voter, 0L))
         .sorted(Comparator.reverseOrder())
         .skip(voters.size() / 2)
         .findFirst()

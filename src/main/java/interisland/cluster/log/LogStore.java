@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class LogStore implements AutoCloseable {
   private static final byte[] VOUCHED = {'w'};
   private static final byte[] STAMP = {'s'};
   private static final byte[] VOTE = {'v'};
+  private static final long NO_VOTE = Long.MAX_VALUE;
 
   /** The term, and the candidate voted for in it. */
   public record Vote(int term, @Nullable Member candidate) {}
@@ -48,7 +51,9 @@ public final class LogStore implements AutoCloseable {
   private boolean unsynced;
   private long appends;
   private long lastAtOpening;
-  private long orderedSkip;
+  private List<Long> orderedSkips = List.of();
+  private LongSupplier applied = () -> 0;
+  private long notedApplied;
 
   public LogStore(Store store) {
     this.store = store;
@@ -87,13 +92,25 @@ public final class LogStore implements AutoCloseable {
     if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
       throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
     }
-    orderedSkip = storedSkip();
+    orderedSkips = storedSkips();
   }
 
-  /** As {@link #orderedSkip}, of a log that was not loaded. */
-  public long storedSkip() {
-    byte[] skip = store.get(SKIP);
-    return skip == null ? 0 : new ByteReader(skip).u64();
+  /** As {@link #orderedSkips}, of a log that was not loaded. */
+  public List<Long> storedSkips() {
+    return positions(SKIP);
+  }
+
+  private List<Long> positions(byte[] key) {
+    byte[] value = store.get(key);
+    return value == null
+        ? List.of()
+        : Stream.generate(new ByteReader(value)::u64).limit(value.length / Long.BYTES).toList();
+  }
+
+  private void promisePositions(byte[] key, long first, List<Long> others) {
+    ByteWriter out = new ByteWriter().u64(first);
+    others.forEach(out::u64);
+    promise(key, out);
   }
 
   /** The last entry that {@link #load} found. */
@@ -101,38 +118,50 @@ public final class LogStore implements AutoCloseable {
     return lastAtOpening;
   }
 
-  /** The entry that an operator has told this node not to try, or 0. */
-  public long orderedSkip() {
-    return orderedSkip;
+  /** The entries that an operator has told this node not to try. */
+  public List<Long> orderedSkips() {
+    return orderedSkips;
   }
 
-  /** A position that this node has applied at some time. It trails by a second or two. */
+  /** A position that this node has applied at some time. It is as of the last sync. */
   public long onceApplied() {
     byte[] value = store.get(APPLIED);
     return value == null ? 0 : new ByteReader(value).u64();
   }
 
-  public void noteApplied(long position) {
-    if (position > onceApplied()) {
+  /** From now on, each sync notes how far the node has applied the log. */
+  public void track(LongSupplier position) {
+    applied = position;
+    notedApplied = onceApplied();
+  }
+
+  public void noteApplied() {
+    long position = applied.getAsLong();
+    if (position > notedApplied) {
       promise(APPLIED, new ByteWriter().u64(position));
+      notedApplied = position;
     }
   }
 
+  /** Earlier orders stand while their entries are held, as a start may meet those again. */
   public void orderSkip(long position) {
-    promise(SKIP, new ByteWriter().u64(position));
+    promisePositions(
+        SKIP,
+        position,
+        storedSkips().stream().filter(each -> each > base && each != position).toList());
   }
 
   public Showable showable() {
-    byte[] value = store.get(SHOWABLE);
-    if (value == null) {
-      return Showable.ALL;
-    }
-    ByteReader in = new ByteReader(value);
-    return new Showable(in.u64(), in.u64());
+    List<Long> stored = positions(SHOWABLE);
+    return stored.isEmpty()
+        ? Showable.ALL
+        : new Showable(
+            stored.getFirst(), stored.stream().skip(1).filter(vote -> vote != NO_VOTE).toList());
   }
 
   public void setShowable(Showable showable) {
-    promise(SHOWABLE, new ByteWriter().u64(showable.least()).u64(showable.limit()));
+    promisePositions(
+        SHOWABLE, showable.least(), showable.awaitsRuling() ? showable.votes() : List.of(NO_VOTE));
   }
 
   public Store store() {
@@ -353,6 +382,7 @@ public final class LogStore implements AutoCloseable {
     if (!unsynced) {
       return false;
     }
+    noteApplied();
     store.sync();
     unsynced = false;
     return true;

@@ -64,8 +64,9 @@ public sealed interface Operation {
    *
    * @param needed on how many voters it must have failed to be skipped; 0 if this one applied it,
    *     and {@link #ASKS} if it casts no vote
+   * @param ordered whether an operator ordered the skip
    */
-  record Verdict(Member member, long position, int needed) implements Operation {
+  record Verdict(Member member, long position, int needed, boolean ordered) implements Operation {
     /** The entry failed here, but may have been shown. Whoever applied it should say so. */
     public static final int ASKS = 255;
 
@@ -78,6 +79,7 @@ public sealed interface Operation {
       return Members.write(new ByteWriter().u8(VERDICT), member)
           .varint(position)
           .u8(needed)
+          .u8(ordered ? 1 : 0)
           .toBytes();
     }
   }
@@ -146,7 +148,8 @@ public sealed interface Operation {
       case VOTERS -> new Voters(Members.readAll(in), Members.read(in));
       case OPEN -> new Open(Members.read(in), in.u64());
       case BATCH -> new Batch(Members.read(in), in.varint(), in.varint(), in.u64(), items(in));
-      case VERDICT -> new Verdict(Members.read(in), in.varint(), in.u8());
+      case VERDICT ->
+          new Verdict(Members.read(in), in.varint(), in.u8(), in.remaining() > 0 && in.u8() != 0);
       case COMPARE -> Compare.read(in);
       case REPLACING -> Replacing.read(in);
       default -> throw new MalformedException("an unknown kind of log entry");

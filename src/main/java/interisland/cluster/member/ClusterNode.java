@@ -123,6 +123,7 @@ public final class ClusterNode implements ReplicatedLog {
             self,
             environment.state(),
             state,
+            votes,
             (to, message) -> started().send(to, message),
             this::hearsMajority);
     Participant created =

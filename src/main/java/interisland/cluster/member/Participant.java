@@ -311,8 +311,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private CompletableFuture<PinnedCheckpoint> pinNew() {
-    return proposer
-        .barrier()
+    return applier
+        .undisputedBarrier()
         .whenCompleteAsync((_, _) -> {}, environment.raft())
         .thenCompose(
             position -> {
@@ -577,7 +577,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     recover();
     space.makeRoom(log, raft);
     if (restamper != null) {
-      restamper.tick(applier.applied());
+      restamper.tick();
     }
     sender.tick();
     changes.tick(standing.voters(raft));
@@ -618,6 +618,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     votes.recall(opened.showable());
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);
+    opened.track(applier::applied);
     restamper = new Restamper(opened, environment, peers, random, this::failed);
     checkpoints.reset(checkpoint);
     if (retryTick > 0) {

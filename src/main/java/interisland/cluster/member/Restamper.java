@@ -42,9 +42,9 @@ final class Restamper {
     renew(Stamp.create(environment.disk(), random.nextLong()));
   }
 
-  void tick(long applied) {
+  void tick() {
     if (ticks % TICKS == 0) {
-      log.noteApplied(applied);
+      log.noteApplied();
     }
     log.sync();
     if (++ticks < TICKS || busy || log.appends() == stampedAppends) {

@@ -22,6 +22,7 @@ import interisland.cluster.log.Tally;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -148,12 +149,16 @@ public final class Salvage {
   }
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
-    Set<Long> failed = givenUp(log, state.mark());
+    Map<Long, Tally> tallies = tallies(log, state.mark());
+    Set<Long> failed = givenUp(log, tallies);
     for (LogRecord entry; (entry = following(log, state.mark())) != null; ) {
       try {
         var _ =
             failed.contains(entry.position())
-                ? state.skip(entry, entry.position())
+                ? state.skip(
+                    entry,
+                    entry.position(),
+                    tallies.getOrDefault(entry.position(), Tally.NONE).mayHaveApplied())
                 : state.apply(entry);
       } catch (RuntimeException | StackOverflowError e) {
         if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
@@ -165,8 +170,7 @@ public final class Salvage {
     failed.stream().filter(each -> each > checkpoint.position()).forEach(owner::skipped);
   }
 
-  /** The entries that the island skipped, and the operator's choice unless it was overruled. */
-  private Set<Long> givenUp(LogStore log, Mark from) {
+  private Map<Long, Tally> tallies(LogStore log, Mark from) {
     Map<Long, Tally> tallies = new HashMap<>();
     Mark mark = from;
     for (LogRecord entry; (entry = following(log, mark)) != null; ) {
@@ -176,7 +180,12 @@ public final class Salvage {
       }
       mark = new Mark(entry.position(), entry.term(), mark.voters());
     }
-    Set<Long> givenUp = new TreeSet<>(Set.of(orderedSkip(log)));
+    return tallies;
+  }
+
+  /** The entries that the island skipped, and the operator's choices unless they were overruled. */
+  private static Set<Long> givenUp(LogStore log, Map<Long, Tally> tallies) {
+    Set<Long> givenUp = new TreeSet<>(orderedSkips(log));
     tallies.forEach(
         (position, tally) -> {
           switch (tally.ruling()) {
@@ -188,12 +197,12 @@ public final class Salvage {
     return givenUp;
   }
 
-  /** An order ends once the node has passed its entry, as it may by its peers' effects. */
-  private static long orderedSkip(LogStore log) {
+  /** An order ends once the node has passed its entry. */
+  private static List<Long> orderedSkips(LogStore log) {
     try {
-      return log.storedSkip() > log.onceApplied() ? log.storedSkip() : 0;
+      return log.storedSkips().stream().filter(entry -> entry > log.onceApplied()).toList();
     } catch (UncheckedIOException _) {
-      return 0;
+      return List.of();
     }
   }
 

@@ -97,7 +97,7 @@ class OneFolderTest {
   @KnownBug("formed-again-beside-a-member-that-never-ran")
   void aMemberThatIsFormedAgainMakesNoMajorityWithOneThatNeverRan() {
     startWithoutA();
-    
+
     formBAgainAfterAWrite();
     island.run(10_000);
     assertThat(a.serves()).as("formed-again-beside-a-member-that-never-ran").isFalse();
