@@ -80,7 +80,8 @@ public final class ReplicatedState {
   private @Nullable Draft draft;
   private long cluster;
   private long lastSkipped;
-
+  private int format;
+  private volatile boolean switched;
   private long overruled = Long.MAX_VALUE;
 
   /** Where the stretch of entries began whose effects are being noted. */
@@ -159,6 +160,8 @@ public final class ReplicatedState {
   private void readMark(Checkpoint checkpoint, Store rows) {
     cluster = checkpoint.manifest().cluster();
     mark = checkpoint.manifest().mark();
+    format = checkpoint.format();
+    switched = false;
     lastSkipped = entriesRuled(rows, Tally.Ruling.SKIP).stream().reduce(0L, Math::max);
     overruled = Long.MAX_VALUE;
   }
@@ -170,6 +173,7 @@ public final class ReplicatedState {
 
   private static List<Long> entriesRuled(Store rows, Tally.Ruling ruling) {
     List<Long> entries = new ArrayList<>();
+
     Page.walk(
         rows,
         Keyspace.CONSENSUS.key(TALLIES).toBytes(),
@@ -179,6 +183,11 @@ public final class ReplicatedState {
           }
         });
     return entries;
+  }
+
+  /** Whether the entries that follow are a later program's to apply. Any thread may call. */
+  public boolean hasSwitched() {
+    return switched;
   }
 
   long cluster() {
@@ -271,6 +280,7 @@ public final class ReplicatedState {
         ReplaceNotes.follow(store, change);
       }
       case Operation.Replacing order -> ReplaceNotes.put(store, order);
+      case Operation.Switch(int later) -> switchTo(later);
       case Open open -> outcome = open(open, entry.position());
       case Batch batch -> outcome = run(batch, entry.position());
       case Operation.Verdict verdict -> outcome = count(verdict, entry.position());
@@ -309,6 +319,17 @@ public final class ReplicatedState {
         new Tally(Tally.Ruling.SKIP, List.of(), mayHaveApplied).encode());
     pass(entry, mark.voters());
     return new Nothing();
+  }
+
+  /** All sessions end, so that no command of this program is applied by the next. */
+  private void switchTo(int later) {
+    if (later > format) {
+      format = later;
+      switched = true;
+      stretchDisputed = true;
+      mark.voters().forEach(this::endSession);
+      machine.switchTo(later);
+    }
   }
 
   private void pass(LogRecord entry, List<Member> voters) {
@@ -362,12 +383,14 @@ public final class ReplicatedState {
     Store.Save storeFiles = store.beginSave(folder.resolve(Checkpoint.STORE));
     Mark at = mark;
     long of = cluster;
+    int named = format;
     return () -> {
       try {
         storeFiles.write();
       } finally {
         machineFiles.run();
       }
+      Checkpoint.nameFormat(folder, named);
       Checkpoint sealed =
           Checkpoint.seal(
               data.disk(), folder, of, at, previous, (file, bytes) -> check(folder, file, bytes));
