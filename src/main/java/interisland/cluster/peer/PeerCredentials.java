@@ -15,18 +15,29 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
- * What a node shows its peers, and whom it accepts as one. Each value is PEM text.
+ * What a node shows its peers, and whom it accepts as one. The first three values are PEM text.
  *
  * @param certificate this node's certificate, then any intermediate ones
  * @param privateKey its PKCS #8 key, which is secret
  * @param trusted the certificates that a peer's must be, or be signed by
+ * @param names the names and hosts of which a certificate that is only signed must have one
  */
-public record PeerCredentials(String certificate, String privateKey, String trusted) {
+public record PeerCredentials(
+    String certificate, String privateKey, String trusted, Set<String> names) {
+  public PeerCredentials(String certificate, String privateKey, String trusted) {
+    this(certificate, privateKey, trusted, Set.of());
+  }
+
   /** Makes one set, which all the nodes of an island share. It never expires. */
   public static PeerCredentials generate(String island) {
     try {
@@ -37,6 +48,18 @@ public record PeerCredentials(String certificate, String privateKey, String trus
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /**
+   * The same credentials for an island whose members have these names and hosts. Those that trust
+   * only their own certificate stay equal, so that an edit of the members ends no connection.
+   */
+  public PeerCredentials among(List<String> configured) {
+    boolean onlyOwn =
+        trusted.equals(certificate) && trusted.indexOf("-BEGIN") == trusted.lastIndexOf("-BEGIN");
+    return onlyOwn
+        ? this
+        : new PeerCredentials(certificate, privateKey, trusted, Set.copyOf(configured));
   }
 
   /** A TLS context for both ends of a connection. Unusable values are refused as INVALID. */
@@ -53,14 +76,18 @@ public record PeerCredentials(String certificate, String privateKey, String trus
 
       KeyStore anchors = KeyStore.getInstance("JKS");
       anchors.load(null, null);
+      Set<Certificate> listed = new HashSet<>(List.of(chain[0]));
       for (Certificate anchor : certificates(trusted)) {
+        listed.add(anchor);
         anchors.setCertificateEntry("anchor-" + anchors.size(), anchor);
       }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(anchors);
 
       SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      var issuers = (X509TrustManager) trust.getTrustManagers()[0];
+      context.init(
+          keys.getKeyManagers(), new TrustManager[] {new PeerTrust(issuers, listed, names)}, null);
       return context;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new Refusal(

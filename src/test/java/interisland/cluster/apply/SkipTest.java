@@ -38,7 +38,7 @@ class SkipTest {
   void whatWasAcknowledgedAfterASkippedEntryIsKept(int size, int bytes, int piece) {
     found(size);
     long number = island.nextCommand();
-    long position = acknowledgeTogetherAndKill(bytes, 200_000) + piece;
+    long position = acknowledgeTogetherAndKill(bytes, 256 << 10) + piece;
     island.nodes.forEach(node -> Founding.skip(node.disk, position));
     startWithout(List.of(number));
   }

@@ -25,7 +25,7 @@ class OneFolderTest {
     MemoryDisk unmounted = beginRefillOfC();
     b.kill();
     island.assertConverges();
-    a.kill();
+    kill(a, c);
     c.restartOn(unmounted);
     b.start();
     assertWaitsFor(a);
@@ -65,12 +65,13 @@ class OneFolderTest {
     island.run(1000);
     witness.kill();
     island.write(a, 1);
-    Stream.of(a, b, c).forEach(Node::kill);
+    kill(a, b, c);
     ignorant.start();
     for (int start = 0; start < starts; start++) {
       c.restartOn(snapshot);
       island.run(2000);
     }
+    assertThat(c.alarmKinds()).isEmpty();
     witness.start();
     if (cutFromTheWitness) {
       island.network.cut(witness.member.address(), c.member.address());
@@ -112,6 +113,12 @@ class OneFolderTest {
     island.run(3000);
   }
 
+  /** Also lets their last messages end, which could give an old folder away. */
+  private void kill(Node... nodes) {
+    Stream.of(nodes).forEach(Node::kill);
+    island.run(100);
+  }
+
   private void startWithoutA() {
     island = new SimulatedIsland(1, 3);
     a = island.nodes.get(0);
@@ -123,7 +130,7 @@ class OneFolderTest {
 
   private void formBAgainAfterAWrite() {
     island.assertConverges();
-    c.kill();
+    kill(b, c);
     MemoryDisk formed = new MemoryDisk();
     Founding.found(formed, island.members(), ChainMachine.first("input"));
     island.forgetHistory();
