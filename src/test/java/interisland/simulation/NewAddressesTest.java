@@ -204,6 +204,26 @@ class NewAddressesTest {
     assertThat(machines.getFirst().alarms().active().toString()).contains("refilled in its place");
   }
 
+  @Test
+  void aPeerThatAgreedToARefillAndWentDownFollowsALaterMove() {
+    start(5);
+    Machine moved = machines.getLast();
+    moved.kill();
+    world.run(3000);
+    moved.disk = new MemoryDisk();
+    machines.subList(0, 4).forEach(Machine::stallState);
+    moved.start();
+    world.run(1200);
+    machines.getFirst().kill();
+    machines.subList(1, 4).forEach(Machine::resume);
+    assertThat(world.runUntil(moved::serves, 20_000)).isTrue();
+    moved.kill();
+    moved.address = "elsewhere:1";
+    editConfigs();
+    machines.forEach(Machine::start);
+    assertWell();
+  }
+
   /** The copy is given up before its refill ends, and the operator does what the alarm says. */
   @Test
   @KnownBug("abandoned-refill-holds-the-seat")

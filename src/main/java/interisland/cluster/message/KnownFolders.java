@@ -28,11 +28,16 @@ final class KnownFolders {
     return latest.getOrDefault(peer, Incarnation.NONE);
   }
 
-  /** Takes the word of a log or of a third member for a later folder than this node knows. */
-  void learn(Member peer, Incarnation folder) {
-    if (!peer.equals(self) && folder.origin() > of(peer).origin()) {
+  /**
+   * Takes the word of a log or of a third member for a later folder than this node knows. Returns
+   * whether it was one.
+   */
+  boolean learn(Member peer, Incarnation folder) {
+    boolean later = !peer.equals(self) && folder.origin() > of(peer).origin();
+    if (later) {
       accept(peer, folder);
     }
+    return later;
   }
 
   /** A new run or folder is durable on return, so a greeting that repeats it is a promise. */

@@ -304,7 +304,9 @@ public final class Peers {
    * majority of an old folder and the one member that knows better.
    */
   private void introduce(Member peer, Incarnation remembered) {
-    folders.learn(peer, remembered);
+    if (folders.learn(peer, remembered)) {
+      seats.settled(peer);
+    }
     Peer heardPeer = known.get(peer);
     if (heardPeer != null && heardPeer.listsRuns && !folders.of(peer).follows(remembered)) {
       send(peer, new PeerMessage.Remembered(remembered));
