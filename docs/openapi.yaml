@@ -437,11 +437,13 @@ paths:
                 properties:
                   changed: {type: boolean}
                   hidden: {type: array, items: {type: string}}
+                  exposed: {$ref: "#/components/schemas/Exposed"}
                   closed: {type: array, items: {type: string}, description: "The suffixes under which nothing leaves."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/publish:
     post:
       summary: Withdraw patterns that were hidden, or open closed suffixes
+      description: To open a suffix, the token must also cover every zone below it.
       x-access: zone-admin
       security: [{token: []}]
       parameters:
@@ -457,6 +459,7 @@ paths:
                 properties:
                   changed: {type: boolean}
                   hidden: {type: array, items: {type: string}}
+                  exposed: {$ref: "#/components/schemas/Exposed"}
                   closed: {type: array, items: {type: string}, description: "The suffixes under which nothing leaves."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/resume:
@@ -474,9 +477,15 @@ paths:
                 properties:
                   due: {type: boolean, description: "Whether anything waits."}
                   suffixes: {type: array, items: {type: string}}
-                  zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}}}}
+                  zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}, local: {type: boolean}, no_updates: {type: boolean}}}}
+                  left_out: {type: array, items: {type: string}, description: "Those of the suffixes that only their own name resumes."}
                   hidden: {type: array, items: {type: string}}
+                  exposed: {$ref: "#/components/schemas/Exposed"}
                   primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}
+                  resolvers: {type: array, items: {type: object, properties: {zone: {type: string}, address: {type: string}}}}
+                  secondaries: {type: array, items: {type: object, properties: {address: {type: string}, patterns: {type: array, items: {type: string}}, no_key: {type: boolean}}}}
+                  subscriptions: {type: array, items: {type: string}}
+                  parties: {type: array, items: {type: string}}
                   overrides: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -484,7 +493,7 @@ paths:
       x-access: island-admin
       security: [{token: []}]
       parameters:
-        - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits. Give either this or `suffixes`."}
+        - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits, but for those that an earlier order left out. Give either this or `suffixes`."}
         - {name: suffixes, in: query, schema: {type: string}, description: "Those that are still this island's, with commas between."}
         - {name: except, in: query, schema: {type: string}, description: "Zones or suffixes among them that have moved away, with commas between."}
         - {name: no_wait, in: query, schema: {type: boolean}, description: "Do not wait for the sites that joined after the backup. `except` may then name their suffixes."}
@@ -514,6 +523,7 @@ paths:
   /v1/admin/rewind:
     post:
       summary: Show zones that are held back for their serials
+      description: For a catalog, the token must cover all zones.
       x-access: zone-admin
       security: [{token: []}]
       parameters:
@@ -701,6 +711,7 @@ paths:
   /v1/admin/sites/remove:
     post:
       summary: Remove a site, and open those of its suffixes that come back to this island
+      description: A suffix stays closed if a resolver, primary or catalog of this island could fetch its names.
       x-access: island-admin
       security: [{token: []}]
       parameters:
@@ -1297,6 +1308,11 @@ components:
         neighbours_behind: {type: array, items: {type: string}}
         free_number: {type: integer, description: "The lowest node number that no party is known to have had."}
         party: {type: string, description: "Whose directory it is."}
+        closed: {type: array, items: {type: string}, description: "Only when a site is removed: its suffixes that stay closed."}
+    Exposed:
+      description: Each hidden pattern under which a zone that is not hidden has names, with that zone.
+      type: array
+      items: {type: object, properties: {pattern: {type: string}, zone: {type: string}}}
     Site:
       type: object
       properties:

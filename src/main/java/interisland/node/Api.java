@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.node.admin.DiagnosisRoutes;
 import interisland.node.admin.DirectoryRoutes;
@@ -53,19 +54,22 @@ final class Api {
       Thread.sleep(WAIT_MS);
     }
     Thread.sleep(WAIT_MS);
-    return new ApiServer(socket, tls, config.access(), groups(gateway, config.access(), health));
+    return new ApiServer(
+        socket, tls, config.access(), groups(gateway, config.access(), health, config.hidden()));
   }
 
-  static List<RouteGroup> groups(Gateway gateway, Access access, HealthWatch health) {
+  static List<RouteGroup> groups(
+      Gateway gateway, Access access, HealthWatch health, List<ZonePattern> hidden) {
     return List.of(
         new RecordedOrders(
             gateway.island(),
             gateway.fence(),
             gateway.identity().self().name(),
-            routes(gateway, access, health)));
+            routes(gateway, access, health, hidden)));
   }
 
-  private static List<RouteGroup> routes(Gateway gateway, Access access, HealthWatch health) {
+  private static List<RouteGroup> routes(
+      Gateway gateway, Access access, HealthWatch health, List<ZonePattern> hidden) {
     Island island = gateway.island();
     return List.of(
         new LookupRoutes(
@@ -77,7 +81,7 @@ final class Api {
         new UpdateRoutes(gateway.updater()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
-        new ResumeRoutes(island, gateway.fence()),
+        new ResumeRoutes(island, gateway.fence(), hidden),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access),
         new NameRoutes(island, gateway.fence()),

@@ -64,6 +64,9 @@ final class SettingsWatch {
   /** The patterns that were ordered hidden, or refused, since the config was read. */
   private final Set<Setting> ordered = new HashSet<>();
 
+  /** Whether an order of {@link #hideLost} is under way. */
+  private boolean hidingLost;
+
   SettingsWatch(Island island, Supplier<List<Member>> voters, NodeConfig config) {
     this.voters = voters;
     this.config = config;
@@ -104,11 +107,45 @@ final class SettingsWatch {
   }
 
   private void look() {
+    hideLost();
     if (configured.equals(settled)) {
       alarms.set(List.of());
     } else if (island.state().log().role() != ReplicatedLog.Role.CATCHING_UP) {
       judge(settled == null ? Set.of() : settled);
     }
+  }
+
+  /**
+   * Hides the config's patterns that a restore has lost. The folder's record cannot tell of those,
+   * since it may be from before the restore.
+   */
+  private void hideLost() {
+    if (hidingLost || island.state().log().role() == ReplicatedLog.Role.CATCHING_UP) {
+      return;
+    }
+    List<ZonePattern> lost =
+        config.gateway().orElseThrow().hidden().stream()
+            .filter(island.feeds()::mayHaveLostHide)
+            .toList();
+    if (lost.isEmpty()) {
+      return;
+    }
+    hidingLost = true;
+    var _ =
+        island
+            .state()
+            .propose(new FeedCommand.Hide(lost))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  hidingLost = false;
+                  // `resume` may be given at another gateway as soon as the log takes orders.
+                  if (failure != null
+                      && Failures.cause(failure) instanceof Refusal refusal
+                      && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+                    island.state().loop().schedule(CATCHING_UP_PAUSE_MS, this::hideLost);
+                  }
+                },
+                island.state().loop());
   }
 
   private void judge(Set<Setting> before) {

@@ -9,7 +9,7 @@ import interisland.dns.Name;
  *
  * @param place where it is in the log of the waiting tickets, or of the answered ones
  * @param number counts the island's tickets
- * @param stamp the island's epoch when it was issued; or if its ID is derived, minus its era
+ * @param stamp see {@link TicketIds#stamp}; or if its ID is derived, minus its era
  * @param awaited while it is pending, the name of its chain that is missing
  * @param seq its place in its inbox once it is answered, and 0 before
  * @param homeless the origin replied that it has no zone for the awaited name
@@ -28,9 +28,9 @@ record Ticket(
     ByteReader in = new ByteReader(bytes);
     long number = in.varint();
     long answeredAt = in.varint();
-    // An era follows a zero, which is no epoch.
-    long epoch = in.varint();
-    long stamp = epoch == 0 ? -in.varint() : epoch;
+    // An era follows a zero, which is no stamp.
+    long positive = in.varint();
+    long stamp = positive == 0 ? -in.varint() : positive;
     TicketRequest application = TicketRequest.read(in);
     long mark = in.varint();
     Name awaited = in.remaining() == 0 ? application.question().name() : Name.fromWire(in.sized());

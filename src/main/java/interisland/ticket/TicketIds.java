@@ -23,9 +23,9 @@ import javax.crypto.spec.SecretKeySpec;
 /**
  * A ticket's ID is one AES block, so it cannot be guessed and needs no index of its own. The block
  * of a requester's first ticket for a question is their fingerprint and the era, which every node
- * can derive alone. That of any other is the epoch and its number. The key depends on every secret
- * that the island had used when the ticket was issued, so a node that comes late with an older
- * secret cannot undo a renewal. One loop owns it.
+ * can derive alone. That of any other is its {@link #stamp} and its number. The key depends on
+ * every secret that the island had used when the ticket was issued, so a node that comes late with
+ * an older secret cannot undo a renewal. One loop owns it.
  */
 final class TicketIds {
   private static final int BLOCK_BYTES = 16;
@@ -96,6 +96,14 @@ final class TicketIds {
             ? new ByteWriter().raw(fingerprint(ticket.application())).u16((int) -ticket.stamp())
             : new ByteWriter().u64(ticket.stamp()).u64(ticket.number());
     return seal(keyOf(ticket.number()), block);
+  }
+
+  /**
+   * The positive stamp of a ticket whose ID is not derived. A disk that goes back gives out its
+   * numbers again, so the stamp ties the ID to the requester and the question.
+   */
+  long stamp(long epoch, byte[] fingerprint) {
+    return (hash(new ByteWriter().u64(epoch).raw(fingerprint).toBytes()) >>> Byte.SIZE) | 1;
   }
 
   /** The ID of a first ticket in the present era. */

@@ -302,6 +302,8 @@ public final class Tickets implements StateModule<TicketCommand> {
       case TicketCommand.Sweep _ -> sweep();
       case TicketCommand.Resume resume ->
           ticketStore().counts.numbers.resume(resume.inbox(), resume.seq());
+      case TicketCommand.Read read ->
+          ticketStore().counts.numbers.readers.note(read.inbox(), read.after(), read.through());
       case TicketCommand.SetLimit limit -> setLimits(limit.perAddress(), nameLimit);
       case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }
@@ -404,7 +406,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     TicketStore ticketStore = ticketStore();
     Question question = application.question();
     long era = loaded().eras.forNewTicket();
-    long stamp = renewed || era == 0 ? replica.epoch() : -era;
+    long stamp = renewed || era == 0 ? ticketStore.ids.stamp(replica.epoch(), fingerprint) : -era;
     byte[] address = application.address();
     Turn turn = Turn.of(ticketStore.counts.pending(address), ticketStore.counts.issuedTo(address));
     Ticket ticket = ticketStore.add(application, fingerprint, stamp, answer.last());

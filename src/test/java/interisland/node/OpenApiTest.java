@@ -22,7 +22,10 @@ class OpenApiTest {
     Router router =
         new Router(
             Api.groups(
-                gateway, new Access(List.of(), List.of(), List.of()), new HealthWatch(gateway)));
+                gateway,
+                new Access(List.of(), List.of(), List.of()),
+                new HealthWatch(gateway),
+                List.of()));
 
     List<String> served =
         router.routes().stream()

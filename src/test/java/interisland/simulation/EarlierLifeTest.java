@@ -118,6 +118,16 @@ class EarlierLifeTest {
   }
 
   @Test
+  void itSendsBackAReaderOfAnInboxFromItsEarlierLife() {
+    start(Neighbour.WHOLE);
+
+    formAgain(0);
+
+    assertThatThrownBy(() -> world.await(gateway("earth").counter().inbox(SideZones.HOST, 20, 0)))
+        .hasMessageContaining("after=0");
+  }
+
+  @Test
   void aClockThatGaveItAnEpochBeforeTheLastHidesNothing() {
     start(Neighbour.WHOLE);
 

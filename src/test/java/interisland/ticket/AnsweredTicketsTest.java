@@ -3,6 +3,7 @@ package interisland.ticket;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
 import interisland.base.health.Refusal;
@@ -419,5 +420,103 @@ class AnsweredTicketsTest {
     mars.ask("b.earth.");
     world.settle();
     assertThat(mars.records("b.earth.")).hasSize(1);
+  }
+
+  @Test
+  void aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn(@TempDir Path folder) {
+    answer(2);
+    restore(2);
+    for (int seq = 2; seq < 7; seq++) {
+      answer(1);
+      assertThat(read(seq)).hasSize(1);
+    }
+    assertThat(read(7)).isEmpty();
+    answer(2);
+    mars.replica.restart(folder);
+
+    for (int stale : List.of(3, 6, 8, 9)) {
+      assertSentBack(() -> read(stale), 2, 0);
+    }
+    assertThat(read(2)).hasSize(7);
+    assertThat(read(9)).isEmpty();
+    assertThat(read(7)).hasSize(2);
+    assertSentBack(() -> read(6), 2, 0);
+  }
+
+  @Test
+  void soItIsIfTheFirstSendsItsEpoch() {
+    restore(2);
+    answer(5);
+    assertThat(read(0, 0).slips()).hasSize(5);
+
+    assertSentBack(() -> read(3), 0, 0);
+  }
+
+  @Test
+  void aLoneReaderWithNoEpochMayRepeatACallAndTakePartOfAPage() {
+    restore(2);
+    answer(2);
+    for (int seq = 0; seq < 5; seq++) {
+      assertThat(read(seq)).hasSize(2).isEqualTo(read(seq));
+      answer(1);
+    }
+  }
+
+  @Test
+  void twoReadersWithNoEpochGoOnAtTheirOwnPace() {
+    restore(2);
+    answer(1);
+    assertThat(read(0)).hasSize(1);
+    assertThat(read(1)).isEmpty();
+    assertThat(read(0)).hasSize(1);
+    for (int seq = 1; seq < 13; seq++) {
+      answer(1);
+      assertThat(read(seq)).hasSize(1);
+      assertThat(read(seq + 1)).isEmpty();
+      if (seq % 3 == 0) {
+        assertThat(read(seq - 2)).hasSize(3);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("second-reader-at-first-readers-place")
+  void soItIsIfItsOldPlaceIsWhereTheFirstReaderIsNow() {
+    restore(2);
+    answer(3);
+    assertThat(read(0)).hasSize(3);
+    assertThat(read(3)).isEmpty();
+
+    assertThat(catchThrowable(() -> read(3)))
+        .as("second-reader-at-first-readers-place")
+        .isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aNumberThatIsGivenOutAgainMakesAnotherIdForAnotherHostOrQuestion() {
+    assertThat(fourthTicket(1, "a.earth.")).isEqualTo(fourthTicket(1, "a.earth."));
+    assertThat(
+            List.of(
+                fourthTicket(1, "a.earth."),
+                fourthTicket(2, "a.earth."),
+                fourthTicket(1, "b.earth.")))
+        .doesNotHaveDuplicates();
+  }
+
+  /** Each call goes on from the same state, as a disk that is put back does. */
+  private static String fourthTicket(int host, String absentName) {
+    Island.World world = new Island.World();
+    new Island(world, "earth").create("earth.");
+    Island mars = new Island(world, "mars");
+    List<String> first =
+        List.of(
+            mars.ask(host(1), "a.earth.", true),
+            mars.ask(host(2), "a.earth.", true),
+            mars.ask(host(1), "b.earth.", true));
+    world.settle();
+    world.settle();
+    String id = mars.ask(host(host), absentName, true);
+    assertThat(first).doesNotContain(id);
+    return id;
   }
 }

@@ -21,6 +21,17 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
     return rights.contains(right) && ZonePattern.anyMatches(zones, apex);
   }
 
+  /** Whether the right covers the zone at a suffix, and every zone below it. */
+  public boolean allowsWithin(Right right, Name suffix) {
+    return allows(right, suffix)
+        && zones.stream()
+            .anyMatch(each -> each.name().isWildcard() && suffix.isWithin(each.base()));
+  }
+
+  public boolean allowsEverywhere(Right right) {
+    return rights.contains(right) && zones.contains(ZonePattern.ALL);
+  }
+
   /** Whether this grant has each right and each pattern of another, or all zones. */
   public boolean includes(Grant other) {
     return rights.containsAll(other.rights)
@@ -36,7 +47,7 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
 
   /** Throws a refusal unless the right covers every zone, as acts on a whole island need. */
   public void require(Right right) {
-    if (!rights.contains(right) || !zones.contains(ZonePattern.ALL)) {
+    if (!allowsEverywhere(right)) {
       throw forbidden(right, "the whole island");
     }
   }

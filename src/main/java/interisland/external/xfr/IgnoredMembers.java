@@ -32,6 +32,10 @@ final class IgnoredMembers {
     return row == null ? List.of() : row.sources;
   }
 
+  boolean hasWithin(Name suffix) {
+    return rows.all().keySet().stream().anyMatch(apex -> apex.isWithin(suffix));
+  }
+
   List<Source> of(Name catalog) {
     return all(rows.all()).filter(member -> member.isMemberOf(catalog)).toList();
   }

@@ -96,7 +96,7 @@ public final class Notifier {
   }
 
   private void tick() {
-    List<Secondary> listed = List.copyOf(upstream.secondaries());
+    List<Secondary> listed = List.copyOf(upstream.secondariesInForce());
     for (Secondary known : List.copyOf(agendas.keySet())) {
       if (!listed.contains(known) || reloads != upstream.reloads()) {
         Objects.requireNonNull(agendas.remove(known)).close();

@@ -140,9 +140,22 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return secondaries.all();
   }
 
+  /**
+   * The secondaries, or none until the first `resume`, since a backup may have some that were
+   * removed. Any thread may call.
+   */
+  Collection<Secondary> secondariesInForce() {
+    return suffixes.isPaused() ? List.of() : secondaries.all();
+  }
+
+  /** Whether a catalog lists a zone at or below this name that it may not add. */
+  public boolean ignoresMemberWithin(Name suffix) {
+    return ignored.hasWithin(suffix);
+  }
+
   /** Whether this address may transfer the zone without TSIG. Any thread may call. */
   public boolean admitsWithoutKey(InetAddress client, Name apex) {
-    return secondaries.all().stream()
+    return secondariesInForce().stream()
         .anyMatch(each -> each.noKey() && each.server().isAt(client) && each.takes(apex));
   }
 
@@ -242,7 +255,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         unfollow(unfollow.apex(), unfollow.drop());
       }
       case UpstreamCommand.Rewind rewind -> {
-        return rewind(rewind.zones());
+        return rewind(rewind.zones(), rewind.catalogs());
       }
       case AddSecondary add -> secondaries.add(add.secondary());
       case RemoveSecondary remove -> secondaries.remove(remove.address());
@@ -323,11 +336,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.set(old, null);
   }
 
-  private List<Name> rewind(List<ZonePattern> patterns) {
+  private List<Name> rewind(List<ZonePattern> patterns, boolean withCatalogs) {
     List<Name> rewound = new ArrayList<>();
     for (Source source : sources()) {
       Name apex = source.apex();
-      if (!ZonePattern.anyMatches(patterns, apex)) {
+      if (!ZonePattern.anyMatches(patterns, apex) || (source.catalog() && !withCatalogs)) {
         continue;
       }
       if (isBehind(troubles.of(apex))) {

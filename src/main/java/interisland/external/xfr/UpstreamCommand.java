@@ -26,8 +26,14 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    * Permission to show these zones at an older serial: that of a primary that is behind, or else
    * that of the backup. A pattern that is a catalog's own name also confirms a removal that is
    * held. It gives the zones that it concerns.
+   *
+   * @param catalogs whether the caller may rewind a catalog, which adds and removes other zones
    */
-  record Rewind(List<ZonePattern> zones) implements UpstreamCommand {}
+  record Rewind(List<ZonePattern> zones, boolean catalogs) implements UpstreamCommand {
+    public Rewind(List<ZonePattern> zones) {
+      this(zones, true);
+    }
+  }
 
   record AddSecondary(Secondary secondary) implements UpstreamCommand {}
 

@@ -1,5 +1,6 @@
 package interisland.node.admin;
 
+import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Timekeeper;
 import interisland.cluster.state.Views;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Parties, keys and the contact plan. */
 public final class DirectoryRoutes implements RouteGroup {
@@ -119,7 +121,10 @@ public final class DirectoryRoutes implements RouteGroup {
     call.json(200, orders.read(() -> directory.excerptOf(entry.parties().getFirst().name())));
   }
 
-  /** A suffix of a removed island comes back closed, so this opens those that come to us. */
+  /**
+   * A suffix of a removed island comes back closed. This opens those that come to us, unless we
+   * could then give out what the site hid.
+   */
   private void removeSite(Call call) throws IOException {
     String site = call.required("site");
     List<Name> held =
@@ -128,12 +133,30 @@ public final class DirectoryRoutes implements RouteGroup {
             .map(Deed::suffix)
             .toList();
     var _ = orders.give(new DirectoryCommand.Remove(site, false));
-    List<Name> closed =
-        orders.read(() -> held.stream().filter(island.suffixes().closed()::contains).toList());
-    if (!closed.isEmpty()) {
-      var _ = orders.give(new FeedCommand.Open(closed));
+    List<Name> harmless =
+        orders.read(
+            () -> closedAmong(held).stream().filter(each -> !mayFetchWithin(each)).toList());
+    if (!harmless.isEmpty()) {
+      var _ = orders.give(new FeedCommand.Open(harmless));
     }
-    call.json(200, orders.read(directory::status));
+    ObjectNode reply = Json.MAPPER.valueToTree(orders.read(directory::status));
+    call.json(200, reply.putPOJO("closed", orders.read(() -> closedAmong(held))));
+  }
+
+  private List<Name> closedAmong(List<Name> suffixes) {
+    return suffixes.stream().filter(island.suffixes().closed()::contains).toList();
+  }
+
+  /**
+   * Whether a resolver, primary or catalog could bring names of a suffix here with no further
+   * order.
+   */
+  private boolean mayFetchWithin(Name suffix) {
+    return island.outside().standings().stream()
+            .map(each -> each.way().apex())
+            .anyMatch(apex -> suffix.isWithin(apex) || apex.isWithin(suffix))
+        || island.upstream().sources().stream().anyMatch(each -> each.apex().isWithin(suffix))
+        || island.upstream().ignoresMemberWithin(suffix);
   }
 
   private DirectoryCommand introduction(Call call) throws IOException {

@@ -6,6 +6,7 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.publish.Hiding;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
@@ -31,7 +32,7 @@ public final class FeedRoutes implements RouteGroup {
         "/v1/admin/subscribe", call -> choose(call, FeedCommand.Subscribe::new), "patterns");
     router.post(
         "/v1/admin/unsubscribe", call -> choose(call, FeedCommand.Unsubscribe::new), "patterns");
-    router.post("/v1/admin/hide", call -> hide(call, FeedCommand.Hide::new), "patterns");
+    router.post("/v1/admin/hide", this::hide, "patterns");
     router.post("/v1/admin/publish", this::publish, "patterns", "suffix");
     router.post("/v1/admin/dismiss", call -> aboutIsland(call, FeedCommand.Dismiss::new), "island");
     router.get("/v1/admin/adopt", this::adoptionLoss, "island");
@@ -65,29 +66,42 @@ public final class FeedRoutes implements RouteGroup {
   }
 
   private void publish(Call call) throws IOException {
+    List<ZonePattern> patterns = Orders.patterns(call);
+    List<Name> names = patterns.stream().map(ZonePattern::name).toList();
+    List<Name> mayNotOpen =
+        names.stream().filter(name -> !call.grant().allowsWithin(Right.ADMIN, name)).toList();
     boolean onlyOpens = call.flag("suffix");
-    hide(
+    if (onlyOpens && !mayNotOpen.isEmpty()) {
+      throw Hiding.forbiddenToOpen(mayNotOpen.getFirst());
+    }
+    showHidden(
         call,
-        patterns ->
+        orders.give(
             onlyOpens
-                ? new FeedCommand.Open(patterns.stream().map(ZonePattern::name).toList())
-                : new FeedCommand.Publish(patterns));
+                ? new FeedCommand.Open(names)
+                : new FeedCommand.Publish(patterns, mayNotOpen)));
   }
 
-  private void hide(Call call, Function<List<ZonePattern>, FeedCommand> command)
-      throws IOException {
-    boolean changed = orders.give(command.apply(Orders.patterns(call)));
+  private void hide(Call call) throws IOException {
+    showHidden(call, orders.give(new FeedCommand.Hide(Orders.patterns(call))));
+  }
+
+  private void showHidden(Call call, boolean changed) throws IOException {
     call.json(
         200,
         orders.read(
-            () ->
-                Map.of(
-                    "changed",
-                    changed,
-                    "hidden",
-                    island.feeds().status().hidden(),
-                    "closed",
-                    island.suffixes().closed())));
+            () -> {
+              List<ZonePattern> hidden = island.feeds().status().hidden();
+              return Map.of(
+                  "changed",
+                  changed,
+                  "hidden",
+                  hidden,
+                  "exposed",
+                  Exposure.of(island, hidden),
+                  "closed",
+                  island.suffixes().closed());
+            }));
   }
 
   private void refill(Call call) throws IOException {

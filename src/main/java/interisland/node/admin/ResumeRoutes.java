@@ -6,10 +6,14 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
+import interisland.external.resolver.Outside;
 import interisland.external.xfr.Source;
+import interisland.federation.Party;
 import interisland.node.gateway.Island;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.suffixes.Resume;
+import interisland.origin.zones.LastUpdates;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
@@ -27,26 +31,44 @@ public final class ResumeRoutes implements RouteGroup {
    * What waits for the order.
    *
    * @param due whether anything does. An island with no suffix waits too
+   * @param leftOut those of the suffixes that only their own name resumes
    * @param primaries the zones and catalogs that would be followed again
    * @param overrides the overriding records that would be served again
+   * @param secondaries the servers that would be notified again, or admitted without a key
+   * @param parties the other islands and relays that are trusted
    */
   record Waiting(
       boolean due,
       List<Name> suffixes,
+      List<Name> leftOut,
       List<OwnZone> zones,
       List<ZonePattern> hidden,
+      List<Exposure> exposed,
       List<Primary> primaries,
-      List<String> overrides) {}
+      List<Resolver> resolvers,
+      List<Copier> secondaries,
+      List<String> overrides,
+      List<ZonePattern> subscriptions,
+      List<String> parties) {}
 
   /** A zone that waits, and whether other islands would then get it. */
-  record OwnZone(Name zone, boolean published) {}
+  record OwnZone(Name zone, boolean published, boolean local, boolean noUpdates) {}
+
+  record Resolver(Name zone, String address) {}
+
+  record Copier(String address, List<ZonePattern> patterns, boolean noKey) {}
 
   record Primary(Name zone, String primary, boolean catalog) {}
 
   private final Island island;
   private final Orders orders;
+  private final List<ZonePattern> configured;
 
-  public ResumeRoutes(Island island, Views views) {
+  /**
+   * @param configured the patterns that this gateway's config hid when it started
+   */
+  public ResumeRoutes(Island island, Views views, List<ZonePattern> configured) {
+    this.configured = configured;
     this.island = island;
     orders = new Orders(island.state(), views);
   }
@@ -68,6 +90,12 @@ public final class ResumeRoutes implements RouteGroup {
     if (call.flag("all") != suffixes.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.INVALID, "either name the suffixes to resume, or resume all of them");
+    }
+    // A gateway that has only just started may not have carried out its config yet.
+    List<ZonePattern> lost =
+        orders.read(() -> configured.stream().filter(island.feeds()::mayHaveLostHide).toList());
+    if (!lost.isEmpty()) {
+      var _ = orders.give(new FeedCommand.Hide(lost));
     }
     List<Name> resumed =
         orders.give(new Resume(suffixes, names(call, "except"), call.flag("no_wait")));
@@ -91,6 +119,7 @@ public final class ResumeRoutes implements RouteGroup {
 
   private Waiting waiting() {
     OwnSuffixes suffixes = island.suffixes();
+    LastUpdates lastUpdates = new LastUpdates(island.state().store());
     List<OwnZone> zones =
         island.state().zones().snapshot().all().stream()
             .filter(zone -> zone.info().origin().equals(island.state().island()))
@@ -100,7 +129,10 @@ public final class ResumeRoutes implements RouteGroup {
             .map(
                 apex ->
                     new OwnZone(
-                        apex, !island.feeds().isHidden(apex) && !suffixes.awaitsPublish(apex)))
+                        apex,
+                        !island.feeds().isHidden(apex) && !suffixes.awaitsPublish(apex),
+                        suffixes.local().has(apex),
+                        lastUpdates.refusesUpdates(apex)))
             .toList();
     List<Primary> primaries =
         island.upstream().sources().stream()
@@ -109,12 +141,41 @@ public final class ResumeRoutes implements RouteGroup {
             .map(
                 source -> new Primary(source.apex(), source.primary().toString(), source.catalog()))
             .toList();
+    List<ZonePattern> hidden = island.feeds().status().hidden();
     return new Waiting(
         suffixes.isResumeDue(),
         suffixes.awaiting(),
+        suffixes.leftOut(),
         zones,
-        island.feeds().status().hidden(),
+        hidden,
+        Exposure.of(island, hidden),
         primaries,
-        Overrides.all(island.state().zones().snapshot()).stream().map(Rr::toString).toList());
+        resolvers(),
+        secondaries(),
+        Overrides.all(island.state().zones().snapshot()).stream().map(Rr::toString).toList(),
+        island.feeds().status().patterns(),
+        parties());
+  }
+
+  private List<Resolver> resolvers() {
+    return island.outside().standings().stream()
+        .map(Outside.Standing::way)
+        .filter(way -> island.suffixes().awaitsResume(way.apex()))
+        .map(way -> new Resolver(way.apex(), way.resolver().toString()))
+        .toList();
+  }
+
+  private List<Copier> secondaries() {
+    return island.upstream().secondaries().stream()
+        .map(each -> new Copier(each.server().toString(), each.zones(), each.noKey()))
+        .toList();
+  }
+
+  private List<String> parties() {
+    return island.directory().federation().parties().stream()
+        .map(Party::name)
+        .filter(name -> !name.equals(island.state().island()))
+        .sorted()
+        .toList();
   }
 }

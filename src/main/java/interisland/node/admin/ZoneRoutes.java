@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.dns.access.Right;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Island;
@@ -400,14 +401,23 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void rewind(Call call) throws IOException {
     List<ZonePattern> patterns = Orders.patterns(call);
+    boolean catalogs = call.grant().allowsEverywhere(Right.ADMIN);
+    if (!catalogs && orders.read(() -> namesCatalog(patterns))) {
+      call.grant().require(Right.ADMIN);
+    }
     SortedSet<Name> zones = new TreeSet<>(orders.give(new Rewind(patterns)));
-    zones.addAll(orders.give(new UpstreamCommand.Rewind(patterns)));
+    zones.addAll(orders.give(new UpstreamCommand.Rewind(patterns, catalogs)));
     if (zones.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           "no zone that matches " + patterns + " is held back here for its serial");
     }
     call.json(200, Map.of("zones", zones));
+  }
+
+  private boolean namesCatalog(List<ZonePattern> patterns) {
+    return island.upstream().sources().stream()
+        .anyMatch(source -> source.catalog() && patterns.contains(new ZonePattern(source.apex())));
   }
 
   /** The history ends at a fenced view, so that it shows no serial sooner than a lookup could. */

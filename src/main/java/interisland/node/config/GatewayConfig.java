@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a gateway has beyond what a relay has. Members, zones and subscriptions are read only at
@@ -150,5 +151,14 @@ public record GatewayConfig(
           "DNS cannot be served on a link-local IPv6 address; use another, or [::]");
     }
     return address;
+  }
+
+  /** The patterns of the key {@code hide}. */
+  public List<ZonePattern> hidden() {
+    return orders.stream()
+        .flatMap(
+            order ->
+                order instanceof FeedCommand.Hide hide ? hide.patterns().stream() : Stream.empty())
+        .toList();
   }
 }

@@ -14,6 +14,7 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Feeds;
+import interisland.replication.feed.model.FeedListener;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Tickets;
 import interisland.zone.journal.Ledger;
@@ -57,6 +58,13 @@ public record Island(
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
+    feeds.listen(
+        new FeedListener() {
+          @Override
+          public void formedAgain() {
+            tickets.restored();
+          }
+        });
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
     Consumer<Name> boundChanged =

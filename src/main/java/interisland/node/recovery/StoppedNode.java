@@ -91,9 +91,7 @@ public final class StoppedNode implements AutoCloseable {
       if (choices.epoch() != null) {
         FoundingNote.write(config, disk, choices.epoch());
       }
-      Renewal renewal = renew(unpacked, label.takenAt(), members, choices);
-      SettingsFile.restored(config);
-      return renewal;
+      return renew(unpacked, label.takenAt(), members, choices);
     } finally {
       Folders.delete(unpacked);
     }
@@ -141,6 +139,7 @@ public final class StoppedNode implements AutoCloseable {
     Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL);
     Founding.assign(disk, config.node());
     NewSiteMark.useUp(config);
+    SettingsFile.restored(config);
     return new Renewal(later, outcome);
   }
 

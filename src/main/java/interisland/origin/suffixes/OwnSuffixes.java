@@ -61,8 +61,12 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
     Switches closed = Switches.allOff();
 
-    /** What the orders to resume have left out. */
+    /** What the orders to resume have not resumed. */
     Switches awaiting = Switches.allOff();
+
+    /** The names that those orders could have resumed, and left out. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<Name> leftOut = new TreeSet<>();
 
     /** What is to be resumed, and left out, once the island has its forgotten joins back. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -78,6 +82,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
   private final NavigableSet<Name> outdated = new TreeSet<>();
   private final LocalApexes local;
   private State state = new State();
+
+  /** A copy of the state's flag, for other threads. */
+  private volatile boolean paused;
 
   /** What the last review saw. A review changes nothing the second time. */
   private @Nullable Federation reviewedFederation;
@@ -129,6 +136,11 @@ public final class OwnSuffixes implements StateModule<Resume> {
   /** Whether the name is under a closed suffix, whether or not it also awaits resume. */
   public boolean awaitsPublish(Name name) {
     return state.closed.isOn(name);
+  }
+
+  /** Whether no order to resume has taken effect since a restore. Any thread may call. */
+  public boolean isPaused() {
+    return paused;
   }
 
   /** Whether an order to resume would change anything. */
@@ -224,13 +236,28 @@ public final class OwnSuffixes implements StateModule<Resume> {
         .toList();
   }
 
+  /** Those of {@link #awaiting} that an order has left out. Only their own name resumes them. */
+  public List<Name> leftOut() {
+    return awaiting().stream()
+        .filter(name -> state.ordered == null || !state.ordered.on().contains(name))
+        .filter(
+            name ->
+                state.leftOut.contains(name)
+                    || (state.ordered != null && state.ordered.off().contains(name)))
+        .toList();
+  }
+
   /** The suffixes that {@link #open} would open. */
   public List<Name> closed() {
     return all().stream().filter(state.closed::isOn).toList();
   }
 
-  /** Makes every name await resume. Only in a command, or before the log runs. */
+  /**
+   * Makes every name await resume. What was left out stays so. Only in a command, or before the log
+   * runs.
+   */
   public void pause() {
+    state.leftOut = new TreeSet<>(leftOut());
     state.restored = true;
     state.paused = true;
     state.silent = true;
@@ -247,8 +274,15 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void arrived(Name suffix, boolean closed) {
     state.closed.set(suffix, closed || state.restored, all());
     state.awaiting.set(suffix, false, all());
+    state.leftOut.remove(suffix);
     save();
     barZones();
+  }
+
+  /** Keeps all of a suffix on the island until it is opened. Only in a command. */
+  public void close(Name suffix) {
+    state.closed.set(suffix, true, all());
+    save();
   }
 
   /** Lets the zones of a {@linkplain #closed closed} suffix leave. Only in a command. */
@@ -313,17 +347,28 @@ public final class OwnSuffixes implements StateModule<Resume> {
       boolean known = (ownZone(name) != null && !local.has(name)) || suffixes.contains(name);
       if (!awaitsResume(name) || !(known || (order.noWait() && isOurs(name)))) {
         throw new Refusal(
-            Refusal.Reason.NOT_FOUND, name + " is no suffix or zone that awaits `resume` here");
+            Refusal.Reason.NOT_FOUND,
+            name
+                + " is no suffix or zone that awaits `resume` here"
+                + (awaitsResume(name) && isOurs(name)
+                    ? "; add --no-wait to leave out a name that the backup does not know"
+                    : ""));
       }
     }
+    List<Name> leftOut = leftOut();
     List<Name> resumed =
         awaiting.stream()
-            .filter(name -> order.suffixes().isEmpty() || order.suffixes().contains(name))
+            .filter(
+                name ->
+                    order.suffixes().isEmpty()
+                        ? !leftOut.contains(name)
+                        : order.suffixes().contains(name))
             .filter(name -> !order.except().contains(name))
             .toList();
     if (state.paused || !resumed.isEmpty()) {
       Switches ordered = state.ordered == null ? Switches.allOff() : state.ordered;
-      resumed.forEach(name -> ordered.put(name, true));
+      awaiting.forEach(
+          name -> ordered.put(name, resumed.contains(name) || ordered.on().contains(name)));
       order.except().forEach(name -> ordered.put(name, false));
       if (awaitsJoins.getAsBoolean() && !order.noWait()) {
         state.ordered = ordered;
@@ -340,6 +385,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
     Stream.concat(awaiting().stream(), ordered.off().stream())
         .forEach(name -> state.awaiting.put(name, true));
     ordered.on().forEach(name -> state.awaiting.put(name, false));
+    state.leftOut.addAll(ordered.off());
+    state.leftOut.removeAll(ordered.on());
     state.ordered = null;
     state.paused = false;
     state.silent = false;
@@ -351,6 +398,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void reload() {
     byte[] saved = replica.store().get(STATE);
     state = saved == null ? new State() : Cbor.decode(saved, State.class);
+    paused = state.paused;
     local.reload();
     outdated.clear();
     byte[] table = Keyspace.SUFFIXES.key(OUTDATED).toBytes();
@@ -420,6 +468,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   private void save() {
     state.version++;
+    paused = state.paused;
     replica.store().put(STATE, Cbor.encode(state));
   }
 

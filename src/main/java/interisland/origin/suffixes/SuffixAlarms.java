@@ -18,8 +18,8 @@ final class SuffixAlarms {
         resumeDue,
         () ->
             ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override."
-                    + " `interisland resume` lists them. Repeat any later `hide`, `primary` and `override` order,"
-                    + " and then `interisland resume` the suffixes that are still this island's, or give --all")
+                    + " `interisland resume` lists them. Repeat any later order that the list shows to be missing,"
+                    + " and then `interisland resume` the suffixes that are still this island's, or give --all for all that were not left out before")
                 .formatted(awaiting));
     show(
         replica,

@@ -199,6 +199,8 @@ final class FeedFounding {
 
     registry.own().ownList.restored();
     registry.settings.serialsHeard = new TreeSet<>();
+    registry.settings.published.clear(); // a pattern may have been hidden again since the backup
+    registry.settings.hidesHeard.clear();
     for (Feed feed : registry.all()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

@@ -55,10 +55,14 @@ final class FeedOrders {
     registry.get().choose(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
   }
 
+  boolean mayHide(ZonePattern pattern) {
+    return registry.get().topology().byOrigin(List.of(pattern)).containsKey(context.island());
+  }
+
   /** Returns the patterns that were hidden before, as {@link #publish} does. */
   List<ZonePattern> hide(List<ZonePattern> patterns) {
     for (ZonePattern pattern : patterns) {
-      if (!registry.get().topology().byOrigin(List.of(pattern)).containsKey(context.island())) {
+      if (!mayHide(pattern)) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND, pattern + " lies under no suffix of this island");
       }

@@ -28,6 +28,7 @@ import interisland.replication.feed.publish.Publisher;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Covering;
 import interisland.replication.feed.registry.Heartbeats;
+import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Remnants;
 import interisland.replication.feed.registry.Replicas;
@@ -119,7 +120,15 @@ public final class Feeds implements StateModule<FeedCommand> {
     reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
     sessions =
         new Sessions(
-            context, this::registry, serving, replicas, branches, inbox, handover, new Broadcast());
+            context,
+            this::registry,
+            serving,
+            replicas,
+            branches,
+            inbox,
+            handover,
+            hiding,
+            new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -399,6 +408,17 @@ public final class Feeds implements StateModule<FeedCommand> {
     return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
   }
 
+  /**
+   * Whether a restore may have lost an order to hide this pattern: it is under an own suffix, is
+   * not hidden, and has not been published since.
+   */
+  public boolean mayHaveLostHide(ZonePattern pattern) {
+    return context.suffixes().wasRestored()
+        && !registry().settings.hidden.contains(pattern)
+        && !wasPublished(pattern)
+        && orders.mayHide(pattern);
+  }
+
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
   public boolean wasPublished(ZonePattern pattern) {
     return registry().settings.published.containsKey(pattern.toString());
@@ -451,6 +471,7 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public void restoring() {
     Carryover.note(context, registry().own());
+    new LostHides(context, registry()).restoring();
   }
 
   /** At a restore, once the new epoch has begun: withholds the whole replicas and refills them. */
@@ -531,8 +552,8 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Hide(var patterns) -> {
         return hiding.announce(orders.hide(patterns));
       }
-      case FeedCommand.Publish(var patterns) -> {
-        List<Name> closed = hiding.closedAmong(patterns);
+      case FeedCommand.Publish(var patterns, var mayNotOpen) -> {
+        List<Name> closed = hiding.closedAmong(patterns, mayNotOpen);
         List<ZonePattern> hidden =
             patterns.stream()
                 .filter(each -> !closed.contains(each.name()) && !hiding.isOnlyRemovedLocal(each))

@@ -1,12 +1,15 @@
 package interisland.replication.feed;
 
+import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.registry.Branches;
+import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.Serving;
@@ -42,6 +45,7 @@ final class Sessions implements Transport.Reader {
   private final Branches branches;
   private final Inbox inbox;
   private final Handover handover;
+  private final Hiding hiding;
   private final FeedListener listener;
 
   Sessions(
@@ -52,6 +56,7 @@ final class Sessions implements Transport.Reader {
       Branches branches,
       Inbox inbox,
       Handover handover,
+      Hiding hiding,
       FeedListener listener) {
     this.context = context;
     this.registry = registry;
@@ -60,6 +65,7 @@ final class Sessions implements Transport.Reader {
     this.branches = branches;
     this.inbox = inbox;
     this.handover = handover;
+    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -131,6 +137,9 @@ final class Sessions implements Transport.Reader {
             && open.epoch() != context.replica().epoch()) {
           knewEarlierEpoch(from);
         }
+        if (origin.equals(context.island())) {
+          lostHides().opened(from);
+        }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
           registry.get().changed(origin);
@@ -198,6 +207,8 @@ final class Sessions implements Transport.Reader {
       }
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
+      case Control.Hid hid -> lostHides().note(from, hid);
+      case Control.SawHidden report -> hideAgain(from, report);
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
@@ -218,6 +229,7 @@ final class Sessions implements Transport.Reader {
         feed.endSession();
       }
       if (island.equals(feed.origin)) {
+        lostHides().report(feed);
         feed.inquiries.resetForgotten();
       }
       // The subscriber's place and history stay until its next session replaces this one.
@@ -268,6 +280,22 @@ final class Sessions implements Transport.Reader {
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();
     }
+  }
+
+  private void hideAgain(String from, Control.SawHidden report) {
+    List<Name> lost = lostHides().among(from, report);
+    if (!lost.isEmpty()) {
+      LOG.warn(
+          "{} saw {} zone(s) hidden, such as {}; they stay here until `publish`",
+          from,
+          lost.size(),
+          lost.getFirst());
+      hiding.hideAgain(lost);
+    }
+  }
+
+  private LostHides lostHides() {
+    return new LostHides(context, registry.get());
   }
 
   private Doubts doubts() {

@@ -1,6 +1,7 @@
 package interisland.tools.cli;
 
 import java.io.IOException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,12 +39,26 @@ final class FeedCommands {
 
   /** Changes the hidden patterns, and shows them. */
   abstract static class Hiding extends PatternOrder {
+    /** A reply's hidden patterns, and the names under them that leave all the same. */
+    static String hidden(JsonNode result) {
+      return "Hidden from other islands: "
+          + list(result.path("hidden"))
+          + result
+              .path("exposed")
+              .valueStream()
+              .map(
+                  each ->
+                      "\nNOT hidden: the names that the zone %s has at or below %s. Only whole zones can be hidden."
+                          .formatted(
+                              each.path("zone").asString(),
+                              each.path("pattern").asString().replaceFirst("[.]$", "")))
+              .collect(Collectors.joining());
+    }
+
     @Override
     String describe(JsonNode result) {
       JsonNode closed = result.path("closed");
-      return "Hidden from other islands: "
-          + list(result.path("hidden"))
-          + (closed.isEmpty() ? "" : "\nClosed suffixes: " + list(closed));
+      return hidden(result) + (closed.isEmpty() ? "" : "\nClosed suffixes: " + list(closed));
     }
   }
 

@@ -1,8 +1,10 @@
 package interisland.tools.cli;
 
+import interisland.base.codec.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,10 @@ final class ResumeCommand extends Order {
   @Parameters(paramLabel = "SUFFIX", description = "The suffixes that are still this island's.")
   private List<String> suffixes = new ArrayList<>();
 
-  @Option(names = "--all", description = "Every suffix that waits is still this island's.")
+  @Option(
+      names = "--all",
+      description =
+          "Every suffix that waits is still this island's, but for those left out before.")
   private boolean all;
 
   @Option(
@@ -72,27 +77,69 @@ final class ResumeCommand extends Order {
     }
     if (!onlyLists()) {
       return "Resumed: %s\nStill waiting: %s"
-          .formatted(list(result.path("resumed")), list(result.path("waiting")));
+              .formatted(list(result.path("resumed")), list(result.path("waiting")))
+          + (result.path("waiting").isEmpty() ? "" : "\nTo resume one of those, name it.");
     }
     if (!result.path("due").asBoolean()) {
       return "Nothing waits for `resume`.";
     }
     return """
-        These suffixes wait: %s
-        Hidden from other islands: %s%s%s%s
+        These suffixes wait: %s%s
+        %s%s%s%s%s%s
 
-        Repeat each `hide`, `primary` and `override` order that is missing above. Then run
+        Local zones: %s
+        Zones set to take no updates: %s
+        Subscriptions: %s
+        Other parties: %s
+
+        Repeat each order since the backup that is missing above, such as `hide`, `primary`,
+        `resolver`, `secondary`, `override` and `party remove`. Then run
           interisland resume --all
         or name only the suffixes that are still this island's."""
         .formatted(
             list(result.path("suffixes")),
-            list(result.path("hidden")),
+            result.path("left_out").isEmpty()
+                ? ""
+                : "\nLeft out before, and resumed only by name: " + list(result.path("left_out")),
+            FeedCommands.Hiding.hidden(result),
             table(
                 result.path("zones"),
+                "zone",
                 "OTHER ISLANDS",
                 zone -> zone.path("published").asBoolean() ? "will get it" : "will not get it"),
-            table(result.path("primaries"), "WILL FOLLOW", zone -> zone.path("primary").asString()),
-            overrides(result.path("overrides")));
+            table(
+                result.path("primaries"),
+                "zone",
+                "WILL FOLLOW",
+                zone -> zone.path("primary").asString()),
+            table(
+                result.path("resolvers"),
+                "zone",
+                "WILL ASK THE RESOLVER",
+                zone -> zone.path("address").asString()),
+            table(
+                result.path("secondaries"), "address", "IS A SECONDARY FOR", ResumeCommand::copied),
+            overrides(result.path("overrides")),
+            zonesWith(result, "local"),
+            zonesWith(result, "no_updates"),
+            list(result.path("subscriptions")),
+            list(result.path("parties")));
+  }
+
+  private static String copied(JsonNode secondary) {
+    return list(secondary.path("patterns"))
+        + (secondary.path("no_key").asBoolean() ? " (may copy without a key)" : "");
+  }
+
+  private static String zonesWith(JsonNode result, String flag) {
+    return list(
+        Json.MAPPER.valueToTree(
+            result
+                .path("zones")
+                .valueStream()
+                .filter(zone -> zone.path(flag).asBoolean())
+                .map(zone -> zone.path("zone"))
+                .toList()));
   }
 
   private static String overrides(JsonNode records) {
@@ -105,9 +152,11 @@ final class ResumeCommand extends Order {
   }
 
   /** No row is left out, since the operator must check each. */
-  private static String table(JsonNode zones, String heading, Function<JsonNode, String> cell) {
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("ZONE", heading)));
-    zones.forEach(zone -> rows.add(List.of(zone.path("zone").asString(), cell.apply(zone))));
-    return zones.isEmpty() ? "" : "\n\n" + Output.table(rows);
+  private static String table(
+      JsonNode items, String key, String heading, Function<JsonNode, String> cell) {
+    List<List<String>> rows =
+        new ArrayList<>(List.of(List.of(key.toUpperCase(Locale.ROOT), heading)));
+    items.forEach(item -> rows.add(List.of(item.path(key).asString(), cell.apply(item))));
+    return items.isEmpty() ? "" : "\n\n" + Output.table(rows);
   }
 }

@@ -209,7 +209,18 @@ final class SiteCommands {
 
     @Override
     String describe(JsonNode status) {
-      return "Removed " + name + ". Stop its gateway too.";
+      JsonNode closed = status.path("closed");
+      return "Removed "
+          + name
+          + ". Stop its gateway too."
+          + (closed.isEmpty()
+              ? ""
+              : """
+
+              Closed suffixes: %s
+              A resolver or primary of this island may know names that the site hid there.
+              `interisland hide` those, and then run `interisland publish --suffix SUFFIX`."""
+                  .formatted(list(closed)));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -150,6 +151,28 @@ class CatalogTest {
     rig.rewind("cat.");
     assertThat(members()).isZero();
     assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aCallerWithNoRightToCatalogsNeitherConfirmsARemovalNorTakesAnOlderCatalog() {
+    var limited =
+        new UpstreamCommand.Rewind(List.of(ZonePattern.of("cat."), ZonePattern.ALL), false);
+    list(5, 10);
+    publish(6, VERSION);
+    rig.order(limited);
+    assertThat(members()).isEqualTo(10);
+
+    list(2, 9);
+    rig.order(limited);
+    assertThat(members()).isEqualTo(10);
+  }
+
+  @Test
+  void aMemberUnderAnotherIslandsSuffixIsKnownToWaitThere() {
+    publish(2, VERSION, ONE, "d.zones.cat. 0 IN PTR crew.mars.");
+
+    assertThat(rig.upstream.ignoresMemberWithin(Name.of("mars."))).isTrue();
+    assertThat(rig.upstream.ignoresMemberWithin(Name.of("luna."))).isFalse();
   }
 
   @Test

@@ -2,9 +2,11 @@ package interisland.external.xfr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.TsigKey;
+import interisland.origin.suffixes.Resume;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Clock;
@@ -56,6 +58,26 @@ class NotifierTest {
     assertThat(secondary.requests)
         .map((Message request) -> verifier.verify(request, request.toWire(), null))
         .containsExactly(Rcode.BADSIG, Rcode.NOERROR);
+  }
+
+  @Test
+  void aRestoredSecondaryIsNeitherNotifiedNorAdmittedBeforeResume() {
+    secondary.script = request -> List.of(ScriptedDialer.reply(request, Rcode.NOERROR, List.of()));
+    start(null);
+    rig.order(
+        new UpstreamCommand.AddSecondary(
+            new Secondary(Server.of(SECONDARY, null), List.of(ZonePattern.ALL), true)));
+    Name replica = Name.of("mars.");
+
+    rig.replica.entry(rig.suffixes::pause);
+    secondary.requests.clear();
+    rig.scheduler.runFor(3000);
+
+    assertThat(rig.upstream.admitsWithoutKey(SECONDARY.getAddress(), replica)).isFalse();
+    assertThat(secondary.requests).isEmpty();
+    rig.order(Resume.ALL);
+    assertThat(rig.upstream.admitsWithoutKey(SECONDARY.getAddress(), replica)).isTrue();
+    assertThat(secondary.requests).isNotEmpty();
   }
 
   private static TsigKey key(String letter) {

@@ -22,10 +22,12 @@ class HiddenZonesIT {
       Path backup = folder.resolve("backup");
       drill.lab().command("backup", backup.toString(), "--island=earth").ok();
 
+      drill.await("tharsis-1", FILMS, "ok");
+      drill.lab().command("lab", "link", "down", "earth", "tharsis").ok();
       drill.lab().command("hide", "library.earth.", "--island=earth").ok();
-      drill.await("tharsis-1", FILMS, "referral");
 
       drill.kill(NODE);
+      drill.lab().command("lab", "link", "up", "earth", "tharsis").ok();
       assertThat(Shell.interisland("restore", backup, drill.config(NODE), "--replace").ok())
           .contains("interisland resume");
       RunningLab lab = drill.lab();

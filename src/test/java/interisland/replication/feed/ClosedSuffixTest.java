@@ -169,7 +169,8 @@ class ClosedSuffixTest {
     assertThat(List.of(earth, mars)).allMatch(island -> status(island, HOST) == Status.MISS);
     assertThat(earth.alarms()).singleElement().asString().contains("awaits-resume", "base.earth.");
 
-    assertThat(earth.order(Resume.ALL)).containsExactly(BASE);
+    assertThat(earth.order(Resume.ALL)).isEmpty();
+    assertThat(earth.order(new Resume(List.of(BASE), List.of()))).containsExactly(BASE);
     sea.awaitEqual("lab.base.earth", earth, mars);
     assertThat(earth.alarms()).isEmpty();
   }
@@ -202,7 +203,7 @@ class ClosedSuffixTest {
     List<String> names = List.of(HOST, "host1.shop.earth.");
     assertThat(names).allMatch(name -> status(earth, name) == Status.MISS);
 
-    earth.order(Resume.ALL);
+    earth.order(new Resume(earth.suffixes.awaiting(), List.of()));
     assertThat(names).allMatch(name -> status(earth, name) == Status.NXDOMAIN);
   }
 
@@ -228,5 +229,17 @@ class ClosedSuffixTest {
 
   private Status status(Island island, String name) {
     return Lookup.answer(island.zones(), Name.of(name), Type.A, sea.now()).status();
+  }
+
+  @Test
+  void whatWasLeftOutWaitsForItsNameThroughAnotherRestore() {
+    start();
+    earth.restoreClosed();
+    earth.order(new Resume(List.of(), List.of(BASE)));
+
+    earth.restore();
+
+    assertThat(earth.suffixes.awaiting()).containsExactly(BASE);
+    assertThat(earth.order(new Resume(List.of(BASE), List.of()))).containsExactly(BASE);
   }
 }

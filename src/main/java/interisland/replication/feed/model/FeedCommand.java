@@ -28,8 +28,16 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Keeps our zones that these patterns choose, now or later, from other islands. */
   record Hide(List<ZonePattern> patterns) implements FeedCommand {}
 
-  /** Opens closed suffixes, and withdraws the other patterns from those that are hidden. */
-  record Publish(List<ZonePattern> patterns) implements FeedCommand {}
+  /**
+   * Opens closed suffixes, and withdraws the other patterns from those that are hidden.
+   *
+   * @param mayNotOpen the names among them that the caller has no right to open as a suffix
+   */
+  record Publish(List<ZonePattern> patterns, List<Name> mayNotOpen) implements FeedCommand {
+    public Publish(List<ZonePattern> patterns) {
+      this(patterns, List.of());
+    }
+  }
 
   /** Opens these suffixes if they are closed, and withdraws no pattern. */
   record Open(List<Name> suffixes) implements FeedCommand {}

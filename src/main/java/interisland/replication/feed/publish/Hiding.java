@@ -1,15 +1,19 @@
 package interisland.replication.feed.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.LocalApexes;
 import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,9 +52,14 @@ public final class Hiding {
   public boolean announce(List<ZonePattern> before) {
     Feed own = registry.get().own();
     Choice old = new Choice(before);
+    List<Long> delisted = new ArrayList<>();
     for (Zone zone : context.editor().snapshot().all()) {
       Name apex = zone.apex();
       if (zone.info().origin().equals(context.island()) && differs(old, apex)) {
+        Listing listing = own.catalog.get(apex);
+        if (listing != null && registry.get().isHidden(apex)) {
+          delisted.add(listing.id());
+        }
         follow(apex);
       }
     }
@@ -60,6 +69,7 @@ public final class Hiding {
       tenures.changed();
     }
     publisher.finishEntry(own);
+    new LostHides(context, registry.get()).announce(delisted);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs) {
       record(before);
@@ -141,16 +151,32 @@ public final class Hiding {
   }
 
   /**
+   * Hides the zones whose order to hide was lost. If they are too many for patterns, it closes
+   * their suffixes.
+   */
+  public void hideAgain(List<Name> apexes) {
+    if (!inherit(apexes.stream().map(ZonePattern::new).toList(), _ -> false)) {
+      apexes.stream()
+          .map(apex -> requireNonNull(registry.get().topology().deeds().of(apex)).suffix())
+          .distinct()
+          .forEach(context.suffixes()::close);
+    }
+  }
+
+  /**
    * The closed suffixes that an order to publish names. It refuses one that is a hidden pattern
    * too, since a repeat of the order would then withdraw the pattern.
    */
-  public List<Name> closedAmong(List<ZonePattern> patterns) {
+  public List<Name> closedAmong(List<ZonePattern> patterns, List<Name> mayNotOpen) {
     List<Name> closed =
         patterns.stream()
             .map(ZonePattern::name)
             .filter(context.suffixes().closed()::contains)
             .toList();
     for (Name suffix : closed) {
+      if (mayNotOpen.contains(suffix)) {
+        throw forbiddenToOpen(suffix);
+      }
       if (registry.get().settings.hidden.contains(new ZonePattern(suffix))) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
@@ -159,6 +185,14 @@ public final class Hiding {
       }
     }
     return closed;
+  }
+
+  /** The refusal for a caller whose right does not cover all the zones of a suffix. */
+  public static Refusal forbiddenToOpen(Name suffix) {
+    return new Refusal(
+        Refusal.Reason.FORBIDDEN,
+        "opening %s lets out every zone at or below it, and this token lacks the admin right for some of those"
+            .formatted(suffix));
   }
 
   /** Whether the pattern names a local zone that was removed, and is no hidden pattern. */

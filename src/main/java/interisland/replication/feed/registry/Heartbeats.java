@@ -195,6 +195,9 @@ public final class Heartbeats {
     }
     List<FeedSubscriber> served = feed.served();
     for (Listing old : sorted.gone) {
+      if (keepsForks) {
+        LostHides.keepNumber(context, feed, old);
+      }
       if (keepsForks && feed.incoming.hasForgotten(old.id())) {
         sorted.forgotten.add(old);
       }

@@ -73,6 +73,16 @@ public final class Registry {
     public @Nullable SortedSet<String> serialsHeard;
 
     public List<Orphan> orphans = new ArrayList<>();
+
+    /**
+     * By each epoch that was restored from, the number of the last heartbeat that its backup had.
+     */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<Long, Long> restoredBeats = new TreeMap<>();
+
+    /** The islands that have had their say, since the last restore, on which zones were hidden. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedSet<String> hidesHeard = new TreeSet<>();
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */

@@ -33,6 +33,8 @@ public record Control(String origin, long session, Body body) {
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
   private static final int STEER = 18;
+  private static final int HID = 24;
+  private static final int SAW_HIDDEN = 25;
   private static final int COMPARE = 30;
   private static final int DIVERGED = 31;
   private static final int DOUBTED = 32;
@@ -105,6 +107,18 @@ public record Control(String origin, long session, Body body) {
 
   /** From the origin, in no session: which of the zones in a {@link Forgotten} it hides. */
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
+
+  /**
+   * From the origin, in no session: the zones with these numbers left its list at this heartbeat
+   * because they were hidden. It has no names, as the receiver may never have heard them.
+   */
+  public record Hid(long epoch, long beat, List<Long> ids) implements Body {}
+
+  /** To an origin that has begun anew, in no session: the zones that it had hidden. */
+  public record SawHidden(List<HiddenZone> zones) implements Body {}
+
+  /** A zone, and the heartbeat at which it was hidden. */
+  public record HiddenZone(Name apex, long epoch, long beat) {}
 
   /** To an origin, in no session: asks whether it knew these versions, which have no stamps. */
   public record Doubted(List<Version> versions) implements Body {}
@@ -235,6 +249,15 @@ public record Control(String origin, long session, Body body) {
       }
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
+      case Hid hid -> {
+        table.u8(HID).varint(hid.epoch()).varint(hid.beat()).varint(hid.ids().size());
+        hid.ids().forEach(table::varint);
+      }
+      case SawHidden saw -> {
+        table.u8(SAW_HIDDEN).varint(saw.zones().size());
+        saw.zones()
+            .forEach(each -> table.sized(each.apex.wire()).varint(each.epoch).varint(each.beat));
+      }
       case Doubted doubted -> writeVersions(table.u8(DOUBTED), doubted.versions());
       case Judged judged -> {
         writeVersions(table.u8(JUDGED), judged.known());
@@ -291,6 +314,14 @@ public record Control(String origin, long session, Body body) {
       }
       case FORGOTTEN -> new Forgotten(patterns(in));
       case WITHDRAWN -> new Withdrawn(patterns(in));
+      case HID ->
+          new Hid(in.varint(), number(in), Packing.list(in, MAX_POSITIONS, () -> number(in)));
+      case SAW_HIDDEN ->
+          new SawHidden(
+              Packing.list(
+                  in,
+                  MAX_POSITIONS,
+                  () -> new HiddenZone(Name.fromWire(in.sized()), in.varint(), number(in))));
       case DOUBTED -> new Doubted(versions(in));
       case JUDGED -> new Judged(versions(in), versions(in));
       case ASK -> new Ask();

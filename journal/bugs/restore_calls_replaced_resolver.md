@@ -1,0 +1,13 @@
+# A restore called a resolver that had been replaced
+
+Script: `restore_calls_replaced_resolver`. Found by an independent check of 0.5.0.
+
+**How it showed.** After `resume`, Earth sent its hosts' names to the backup's resolver, and served a stranger's answers.
+
+**Cause.** `resume` listed the resolver's zone, but not its address.
+
+**Fix.** It lists the address. No resolver was called before `resume`, so that is in time.
+
+**Test.** `OrderReachIT.resumeShowsAllThatTheBackupPutsBackInForce`.
+
+**Cost.** None.

@@ -1,0 +1,56 @@
+package interisland.origin.suffixes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.federation.Federation;
+import interisland.federation.Party;
+import interisland.zone.ZoneTables;
+import interisland.zone.journal.StoredLedger;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored headquarters that never hears of its forgotten joins. */
+class OwnSuffixesTest {
+  private static final Name HQ = Name.of("hq.");
+  private static final Name DEPOT = Name.of("depot.");
+  private static final Federation FEDERATION =
+      new Federation(
+          List.of(new Party("hq", 1, Party.Kind.ISLAND, List.of(HQ, DEPOT), List.of())), List.of());
+
+  private final LocalReplica replica =
+      new LocalReplica("hq", new ZoneTables(), new Scheduler(), () -> 1_800_000_000_000L);
+  private final OwnSuffixes suffixes =
+      replica.state.add(
+          new OwnSuffixes(
+              replica.state,
+              new StoredLedger(replica.state.store(), replica.state.zones()),
+              () -> FEDERATION,
+              () -> true));
+
+  private List<Name> give(Resume order) {
+    return replica.await(replica.state.propose(order));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderNotToWaitKeepsWhatTheSavedOrderLeftOut(boolean excepted) {
+    replica.entry(suffixes::pause);
+    assertThat(
+            give(
+                excepted
+                    ? new Resume(List.of(), List.of(DEPOT))
+                    : new Resume(List.of(HQ), List.of())))
+        .isEmpty();
+    assertThat(give(Resume.ALL)).isEmpty();
+
+    assertThat(give(new Resume(List.of(), List.of(), true))).containsExactly(HQ);
+
+    assertThat(suffixes.leftOut()).containsExactly(DEPOT);
+    assertThat(give(new Resume(List.of(DEPOT), List.of()))).isEmpty();
+    assertThat(give(new Resume(List.of(), List.of(), true))).containsExactly(DEPOT);
+  }
+}
