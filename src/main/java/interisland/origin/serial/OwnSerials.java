@@ -158,6 +158,15 @@ public final class OwnSerials {
     return ending == null ? 0 : ending.sequence() + 1;
   }
 
+  /** Has the next zone at an apex begin no earlier than where another origin's ended. */
+  public void inheritSequence(Name apex, long sequence) {
+    change(apex, record -> record.inheritedSequence = sequence);
+  }
+
+  public long inheritedSequence(Name apex) {
+    return ApexSerials.read(store, apex).inheritedSequence;
+  }
+
   /** Whether the next zone at an apex goes on from another origin's. */
   public boolean isInherited(Name apex) {
     return ApexSerials.read(store, apex).inherited != null;
@@ -212,7 +221,10 @@ public final class OwnSerials {
   }
 
   private long open(Name apex, ApexSerials record) {
-    long sequence = record.ending == null ? 0 : record.ending.sequence() + 1;
+    long sequence =
+        Math.max(
+            record.inheritedSequence, record.ending == null ? 0 : record.ending.sequence() + 1);
+    record.inheritedSequence = 0;
     record.ending = null;
     record.inherited = null;
     record.movedAway = false;
@@ -285,6 +297,20 @@ public final class OwnSerials {
 
   /** Removes an own zone. Its ceiling stays. */
   public void end(Zone zone) {
+    noteEnd(zone);
+    ledger.remove(zone.apex());
+  }
+
+  /**
+   * Puts a primary's copy in a followed zone's place, with a new history. The apex is never empty,
+   * so it keeps whatever a removal would end, such as being local.
+   */
+  public void replaceFollowed(Zone old, Ledger.Copy copy, ZoneInfo info) {
+    noteEnd(old);
+    beginFollowing(copy, info);
+  }
+
+  private void noteEnd(Zone zone) {
     change(
         zone.apex(),
         record -> {
@@ -294,7 +320,6 @@ public final class OwnSerials {
           Head head = zone.head();
           record.ending = new Ending(serialOf(zone), head.sequence(), head.digest(), head.epoch());
         });
-    ledger.remove(zone.apex());
   }
 
   /** The apexes of the zones that this island once had. */

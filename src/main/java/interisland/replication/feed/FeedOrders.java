@@ -4,13 +4,16 @@ import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,14 @@ final class FeedOrders {
       }
     }
     registry.get().choose(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());
+    List<ZonePattern> after = registry.get().settings.patterns;
+    var _ =
+        giveUpTails(
+            apex -> ZonePattern.anyMatches(patterns, apex) && !ZonePattern.anyMatches(after, apex));
+  }
+
+  private boolean giveUpTails(Predicate<Name> chosen) {
+    return new TailReceiver(context, registry.get(), replicas).giveUp(chosen);
   }
 
   boolean mayHide(ZonePattern pattern) {
@@ -89,7 +100,14 @@ final class FeedOrders {
     List<Feed> feeds =
         registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
 
-    if (feeds.isEmpty()) {
+    boolean awaited = new Partings(context, registry.get()).dismiss(island);
+    for (Feed feed : registry.get().all()) {
+      if (feed.wanted.forgetDeparted(island::equals)) {
+        registry.get().changed(feed.origin);
+        awaited = true;
+      }
+    }
+    if (feeds.isEmpty() && !awaited) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           island + " takes no feed from this island: dismiss it at its upstream");
@@ -100,22 +118,21 @@ final class FeedOrders {
     }
   }
 
-  /** Refuses unless the feed has something to adopt. */
-  static Feed adoptable(@Nullable Feed feed, String origin) {
-    if (feed == null || (!feed.offer.exists() && !feed.isForked())) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "no new epoch or forked history of " + origin + " has been seen here");
+  void adopt(String origin, @Nullable String listed) {
+    Adoption adoption = new Adoption(context, registry.get().find(origin), origin);
+    if (listed != null) {
+      adoption.requireAsListed(listed);
     }
-    return feed;
-  }
-
-  void adopt(String origin) {
-    Feed feed = adoptable(registry.get().find(origin), origin);
+    adoption.keepReplicas();
+    Feed feed = registry.get().follow(origin);
+    feed.replacedNames.clearForks();
+    var _ = feed.replacedNames.settle(version -> feed.forks.hasNumber(version.id()));
     boolean news = feed.offer.adopt();
     for (Name apex : List.copyOf(feed.forks.apexes())) {
-      replicas.adopt(feed, apex);
-      news |= feed.wants(apex);
+      if (!feed.forks.draining().contains(apex)) {
+        replicas.adopt(feed, apex);
+        news |= feed.wants(apex);
+      }
     }
     restart(feed, feed.refills.order(feed.forks.numbers()) || news);
     // No copy will replace a zone that was kept only for its fork.
@@ -127,6 +144,9 @@ final class FeedOrders {
   }
 
   void refill(Name apex) {
+    if (giveUpTails(apex::equals)) {
+      return;
+    }
     Held held = held(apex);
     Feed feed = held.feed();
     if (feed.own) {

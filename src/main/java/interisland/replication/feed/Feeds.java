@@ -16,6 +16,7 @@ import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.model.Carryover;
+import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.model.FeedListener;
@@ -24,6 +25,7 @@ import interisland.replication.feed.move.Giving;
 import interisland.replication.feed.move.Taking;
 import interisland.replication.feed.publish.Ancestry;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Publisher;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Covering;
@@ -37,11 +39,13 @@ import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FeedReceiver;
+import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.replication.feed.subscribe.ForgottenZones;
 import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.Reporter;
 import interisland.replication.feed.subscribe.Retries;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -104,7 +108,11 @@ public final class Feeds implements StateModule<FeedCommand> {
             context, serving, replicas, branches, () -> registry().topology(), new Broadcast());
     publisher =
         new Publisher(
-            context, heartbeats, apex -> registry().isHidden(apex), () -> registry().tenures);
+            context,
+            heartbeats,
+            apex -> registry().isHidden(apex),
+            () -> registry().tenures,
+            this::partings);
     ancestry = new Ancestry(this::registry, publisher);
     hiding =
         new Hiding(
@@ -495,6 +503,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     sessions.endAll();
   }
 
+  private Partings partings() {
+    return new Partings(context, registry());
+  }
+
   private FeedFounding founding() {
     return new FeedFounding(context, registry(), serving, heartbeats);
   }
@@ -519,7 +531,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** What adopting the origin would lose here. It changes nothing. */
   public AdoptionLoss adoptionLoss(String origin) {
-    return AdoptionLoss.of(context, FeedOrders.adoptable(registry().feeds.get(origin), origin));
+    return new Adoption(context, registry().feeds.get(origin), origin).loss();
   }
 
   /** Who has confirmed a serial. Only the zone's origin knows of every island. */
@@ -571,8 +583,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         return hiding.open(suffixes);
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
-      case FeedCommand.Adopt(String origin) -> {
-        orders.adopt(origin);
+      case FeedCommand.RemoveDiscard(String id) -> {
+        return new Discards(context.replica()).remove(id);
+      }
+      case FeedCommand.Adopt(String origin, var listed) -> {
+        orders.adopt(origin, listed);
         listeners.forEach(listener -> listener.adopted(origin));
       }
       case FeedCommand.Retry retry -> orders.retry(retry.apex());
@@ -603,6 +618,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         hiding.follow(apex);
         return awaited;
       }
+      case FeedCommand.SendTails(String island) -> partings().sendTails(island);
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
       case FeedCommand.SendKept(var send, var others) ->
@@ -641,10 +657,13 @@ public final class Feeds implements StateModule<FeedCommand> {
     // The steps above may replace zones too. No checkpoint records that the list is behind, so it
     // must catch up now.
     publisher.finishEntry(registry().own());
+    partings().review();
     for (Feed feed : registry().takeChanged()) {
+      new TailReceiver(context, registry(), replicas).ask(feed);
 
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Doubts(context, registry(), replicas).ask(feed);
+      new FetchedHeads(context, replicas).ask(feed);
       new Remnants(context, replicas).review(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {

@@ -8,6 +8,7 @@ import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
@@ -20,11 +21,13 @@ import interisland.replication.feed.subscribe.ForgottenZones;
 import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.ShortLeaps;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.TailPart;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -108,6 +111,10 @@ final class Sessions implements Transport.Reader {
 
   private void read(String from, SessionStream lane, byte[] message) {
     FeedEnvelope envelope = FeedEnvelope.decode(message);
+    if (envelope.session() == TailPart.NO_SESSION) {
+      tails().read(from, envelope);
+      return;
+    }
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed == null) {
       return;
@@ -170,6 +177,12 @@ final class Sessions implements Transport.Reader {
           new FetchedHeads(context, replicas).diverged(feed, from, answer);
         }
       }
+      case Control.Compared answer -> {
+        Feed feed = registry.get().find(from);
+        if (feed != null) {
+          new FetchedHeads(context, replicas).compared(feed, answer);
+        }
+      }
       case Control.Steer steer ->
           withSubscriber(
               from, control, (feed, subscriber) -> serving.steer(feed, subscriber, steer));
@@ -211,6 +224,9 @@ final class Sessions implements Transport.Reader {
       case Control.SawHidden report -> hideAgain(from, report);
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
+      case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
+      case Control.Keeping kept -> tails().answer(from, kept);
+      case Control.Unneeded answer -> new Partings(context, registry.get()).unneeded(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
@@ -275,6 +291,7 @@ final class Sessions implements Transport.Reader {
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
+      registry.get().tenures.endAllWaitsForPapers();
       context.directory().restored();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
@@ -296,6 +313,10 @@ final class Sessions implements Transport.Reader {
 
   private LostHides lostHides() {
     return new LostHides(context, registry.get());
+  }
+
+  private TailReceiver tails() {
+    return new TailReceiver(context, registry.get(), replicas);
   }
 
   private Doubts doubts() {
@@ -330,6 +351,9 @@ final class Sessions implements Transport.Reader {
         || (state.suspended && StandIns.isNotice(control.session()))) {
       state.suspended = true;
       if (!keepHistory) {
+        if (!feed.own && !subscriber.isStandIn()) {
+          feed.wanted.noteDeparted(from, state.patterns);
+        }
         feed.dropSubscriber(from);
         registry.get().changed(feed.origin);
       }
