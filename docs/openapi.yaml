@@ -236,7 +236,7 @@ paths:
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
         - {name: local, in: query, schema: {type: boolean}, description: "Serve it at this island alone, under any name."}
         - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
-        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -265,9 +265,9 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base is not the last update."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base lacks an update or another load."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
-        - {name: base, in: query, schema: {type: string}, description: "The last update that the file has seen, in place of its comment `; interisland: base`."}
+        - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:
         description: "Zone-file text, without $INCLUDE."
@@ -294,7 +294,7 @@ paths:
       parameters:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound."}
-        - {name: updates, in: query, schema: {type: boolean}, description: "If false, the zone refuses updates, and a load needs no base."}
+        - {name: updates, in: query, schema: {type: boolean}, description: "If false, the zone refuses updates, and a load that undoes no earlier one needs no base."}
         - {name: incremental, in: query, schema: {type: boolean}, description: "Send secondaries steps again, after a restore."}
       responses:
         "200":
@@ -437,11 +437,13 @@ paths:
                 properties:
                   changed: {type: boolean}
                   hidden: {type: array, items: {type: string}}
+                  exposed: {$ref: "#/components/schemas/Exposed"}
                   closed: {type: array, items: {type: string}, description: "The suffixes under which nothing leaves."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/publish:
     post:
       summary: Withdraw patterns that were hidden, or open closed suffixes
+      description: To open a suffix, the token must also cover every zone below it.
       x-access: zone-admin
       security: [{token: []}]
       parameters:
@@ -457,6 +459,7 @@ paths:
                 properties:
                   changed: {type: boolean}
                   hidden: {type: array, items: {type: string}}
+                  exposed: {$ref: "#/components/schemas/Exposed"}
                   closed: {type: array, items: {type: string}, description: "The suffixes under which nothing leaves."}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/resume:
@@ -474,9 +477,15 @@ paths:
                 properties:
                   due: {type: boolean, description: "Whether anything waits."}
                   suffixes: {type: array, items: {type: string}}
-                  zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}}}}
+                  zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}, local: {type: boolean}, no_updates: {type: boolean}}}}
+                  left_out: {type: array, items: {type: string}, description: "Those of the suffixes that only their own name resumes."}
                   hidden: {type: array, items: {type: string}}
+                  exposed: {$ref: "#/components/schemas/Exposed"}
                   primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}
+                  resolvers: {type: array, items: {type: object, properties: {zone: {type: string}, address: {type: string}}}}
+                  secondaries: {type: array, items: {type: object, properties: {address: {type: string}, patterns: {type: array, items: {type: string}}, no_key: {type: boolean}}}}
+                  subscriptions: {type: array, items: {type: string}}
+                  parties: {type: array, items: {type: string}}
                   overrides: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -484,7 +493,7 @@ paths:
       x-access: island-admin
       security: [{token: []}]
       parameters:
-        - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits. Give either this or `suffixes`."}
+        - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits, but for those that an earlier order left out. Give either this or `suffixes`."}
         - {name: suffixes, in: query, schema: {type: string}, description: "Those that are still this island's, with commas between."}
         - {name: except, in: query, schema: {type: string}, description: "Zones or suffixes among them that have moved away, with commas between."}
         - {name: no_wait, in: query, schema: {type: boolean}, description: "Do not wait for the sites that joined after the backup. `except` may then name their suffixes."}
@@ -514,6 +523,7 @@ paths:
   /v1/admin/rewind:
     post:
       summary: Show zones that are held back for their serials
+      description: For a catalog, the token must cover all zones.
       x-access: zone-admin
       security: [{token: []}]
       parameters:
@@ -535,8 +545,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [origin, removed, replaced, intact, zones]
+                required: [origin, removed, replaced, intact, zones, listed]
                 properties:
+                  listed: {type: string, description: "A hash of the offer and of its whole loss, to give with the order."}
                   origin: {type: string}
                   removed: {type: integer}
                   replaced: {type: integer}
@@ -560,6 +571,54 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: island, in: query, required: true, schema: {type: string}, description: "The origin."}
+        - {name: listed, in: query, schema: {type: string}, description: "The `listed` of the loss that you accept. If the offer or the loss has changed since, the reply is 409. Without it, any loss is accepted."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/discarded:
+    get:
+      summary: List the replicas that adoptions have replaced
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200":
+          description: "The replicas, oldest first."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [discarded]
+                properties:
+                  discarded:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        origin: {type: string}
+                        zone: {type: string}
+                        serial: {type: integer}
+                        names: {type: integer}
+                        whole: {type: boolean}
+                        kept_at: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/discarded/export:
+    get:
+      summary: Get a discarded replica as a zone file. A partial one has no SOA
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}, description: "From the list."}
+      responses:
+        "200": {description: "Done.", content: {text/dns: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/discarded/remove:
+    post:
+      summary: Delete a discarded replica for good
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}, description: "From the list."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -701,6 +760,7 @@ paths:
   /v1/admin/sites/remove:
     post:
       summary: Remove a site, and open those of its suffixes that come back to this island
+      description: A suffix stays closed if a resolver, primary or catalog of this island could fetch its names.
       x-access: island-admin
       security: [{token: []}]
       parameters:
@@ -1297,6 +1357,11 @@ components:
         neighbours_behind: {type: array, items: {type: string}}
         free_number: {type: integer, description: "The lowest node number that no party is known to have had."}
         party: {type: string, description: "Whose directory it is."}
+        closed: {type: array, items: {type: string}, description: "Only when a site is removed: its suffixes that stay closed."}
+    Exposed:
+      description: Each hidden pattern under which a zone that is not hidden has names, with that zone.
+      type: array
+      items: {type: object, properties: {pattern: {type: string}, zone: {type: string}}}
     Site:
       type: object
       properties:

@@ -26,8 +26,14 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    * Permission to show these zones at an older serial: that of a primary that is behind, or else
    * that of the backup. A pattern that is a catalog's own name also confirms a removal that is
    * held. It gives the zones that it concerns.
+   *
+   * @param catalogs whether the caller may rewind a catalog, which adds and removes other zones
    */
-  record Rewind(List<ZonePattern> zones) implements UpstreamCommand {}
+  record Rewind(List<ZonePattern> zones, boolean catalogs) implements UpstreamCommand {
+    public Rewind(List<ZonePattern> zones) {
+      this(zones, true);
+    }
+  }
 
   record AddSecondary(Secondary secondary) implements UpstreamCommand {}
 
@@ -72,6 +78,13 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    */
   record Enrol(Source catalog, List<Name> removed, List<Source> added, long revision)
       implements UpstreamCommand {}
+
+  /**
+   * Passes members that have left a catalog to others that list them. It removes none.
+   *
+   * @param revision as in {@link Enrol}
+   */
+  record Bequeath(Source catalog, List<Name> members, long revision) implements UpstreamCommand {}
 
   /**
    * All of a catalog's changes are made, apart from those that {@code ignored} describes and any

@@ -159,4 +159,13 @@ public record GatewayConfig(
     }
     return address;
   }
+
+  /** The patterns of the key {@code hide}. */
+  public List<ZonePattern> hidden() {
+    return orders.stream()
+        .flatMap(
+            order ->
+                order instanceof FeedCommand.Hide hide ? hide.patterns().stream() : Stream.empty())
+        .toList();
+  }
 }

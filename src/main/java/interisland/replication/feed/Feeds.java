@@ -16,6 +16,7 @@ import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.model.Carryover;
+import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.model.FeedListener;
@@ -24,10 +25,12 @@ import interisland.replication.feed.move.Giving;
 import interisland.replication.feed.move.Taking;
 import interisland.replication.feed.publish.Ancestry;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Publisher;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Covering;
 import interisland.replication.feed.registry.Heartbeats;
+import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Remnants;
 import interisland.replication.feed.registry.Replicas;
@@ -36,11 +39,13 @@ import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FeedReceiver;
+import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.replication.feed.subscribe.ForgottenZones;
 import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.Reporter;
 import interisland.replication.feed.subscribe.Retries;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
@@ -103,7 +108,11 @@ public final class Feeds implements StateModule<FeedCommand> {
             context, serving, replicas, branches, () -> registry().topology(), new Broadcast());
     publisher =
         new Publisher(
-            context, heartbeats, apex -> registry().isHidden(apex), () -> registry().tenures);
+            context,
+            heartbeats,
+            apex -> registry().isHidden(apex),
+            () -> registry().tenures,
+            this::partings);
     ancestry = new Ancestry(this::registry, publisher);
     hiding =
         new Hiding(
@@ -119,7 +128,15 @@ public final class Feeds implements StateModule<FeedCommand> {
     reporter = new Reporter(context, serving, inbox, handover, () -> registry().topology());
     sessions =
         new Sessions(
-            context, this::registry, serving, replicas, branches, inbox, handover, new Broadcast());
+            context,
+            this::registry,
+            serving,
+            replicas,
+            branches,
+            inbox,
+            handover,
+            hiding,
+            new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
@@ -399,6 +416,17 @@ public final class Feeds implements StateModule<FeedCommand> {
     return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
   }
 
+  /**
+   * Whether a restore may have lost an order to hide this pattern: it is under an own suffix, is
+   * not hidden, and has not been published since.
+   */
+  public boolean mayHaveLostHide(ZonePattern pattern) {
+    return context.suffixes().wasRestored()
+        && !registry().settings.hidden.contains(pattern)
+        && !wasPublished(pattern)
+        && orders.mayHide(pattern);
+  }
+
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
   public boolean wasPublished(ZonePattern pattern) {
     return registry().settings.published.containsKey(pattern.toString());
@@ -451,6 +479,7 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public void restoring() {
     Carryover.note(context, registry().own());
+    new LostHides(context, registry()).restoring();
   }
 
   /** At a restore, once the new epoch has begun: withholds the whole replicas and refills them. */
@@ -472,6 +501,10 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public void endSessions() {
     sessions.endAll();
+  }
+
+  private Partings partings() {
+    return new Partings(context, registry());
   }
 
   private FeedFounding founding() {
@@ -498,7 +531,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** What adopting the origin would lose here. It changes nothing. */
   public AdoptionLoss adoptionLoss(String origin) {
-    return AdoptionLoss.of(context, FeedOrders.adoptable(registry().feeds.get(origin), origin));
+    return new Adoption(context, registry().feeds.get(origin), origin).loss();
   }
 
   /** Who has confirmed a serial. Only the zone's origin knows of every island. */
@@ -531,8 +564,8 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Hide(var patterns) -> {
         return hiding.announce(orders.hide(patterns));
       }
-      case FeedCommand.Publish(var patterns) -> {
-        List<Name> closed = hiding.closedAmong(patterns);
+      case FeedCommand.Publish(var patterns, var mayNotOpen) -> {
+        List<Name> closed = hiding.closedAmong(patterns, mayNotOpen);
         List<ZonePattern> hidden =
             patterns.stream()
                 .filter(each -> !closed.contains(each.name()) && !hiding.isOnlyRemovedLocal(each))
@@ -550,8 +583,11 @@ public final class Feeds implements StateModule<FeedCommand> {
         return hiding.open(suffixes);
       }
       case FeedCommand.Dismiss dismiss -> orders.dismiss(dismiss.island());
-      case FeedCommand.Adopt(String origin) -> {
-        orders.adopt(origin);
+      case FeedCommand.RemoveDiscard(String id) -> {
+        return new Discards(context.replica()).remove(id);
+      }
+      case FeedCommand.Adopt(String origin, var listed) -> {
+        orders.adopt(origin, listed);
         listeners.forEach(listener -> listener.adopted(origin));
       }
       case FeedCommand.Retry retry -> orders.retry(retry.apex());
@@ -582,6 +618,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         hiding.follow(apex);
         return awaited;
       }
+      case FeedCommand.SendTails(String island) -> partings().sendTails(island);
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
       case FeedCommand.SendKept(var send, var others) ->
@@ -620,10 +657,13 @@ public final class Feeds implements StateModule<FeedCommand> {
     // The steps above may replace zones too. No checkpoint records that the list is behind, so it
     // must catch up now.
     publisher.finishEntry(registry().own());
+    partings().review();
     for (Feed feed : registry().takeChanged()) {
+      new TailReceiver(context, registry(), replicas).ask(feed);
 
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Doubts(context, registry(), replicas).ask(feed);
+      new FetchedHeads(context, replicas).ask(feed);
       new Remnants(context, replicas).review(feed);
       leader.wake(feed);
       if (!feed.touched.isEmpty()) {

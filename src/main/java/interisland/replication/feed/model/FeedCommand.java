@@ -28,8 +28,16 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Keeps our zones that these patterns choose, now or later, from other islands. */
   record Hide(List<ZonePattern> patterns) implements FeedCommand {}
 
-  /** Opens closed suffixes, and withdraws the other patterns from those that are hidden. */
-  record Publish(List<ZonePattern> patterns) implements FeedCommand {}
+  /**
+   * Opens closed suffixes, and withdraws the other patterns from those that are hidden.
+   *
+   * @param mayNotOpen the names among them that the caller has no right to open as a suffix
+   */
+  record Publish(List<ZonePattern> patterns, List<Name> mayNotOpen) implements FeedCommand {
+    public Publish(List<ZonePattern> patterns) {
+      this(patterns, List.of());
+    }
+  }
 
   /** Opens these suffixes if they are closed, and withdraws no pattern. */
   record Open(List<Name> suffixes) implements FeedCommand {}
@@ -37,8 +45,20 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Stops keeping history for a subscriber. If it is heard from again, it subscribes afresh. */
   record Dismiss(String island) implements FeedCommand {}
 
-  /** Takes an origin's new epoch, or its side of a forked history, in place of what is held. */
-  record Adopt(String origin) implements FeedCommand {}
+  /**
+   * Takes an origin's new epoch, or its side of a forked history, in place of what is held. Each
+   * replica that may lose anything goes to the {@link Discards}.
+   *
+   * @param listed the hash of the loss that the operator was shown, or null to accept any
+   */
+  record Adopt(String origin, @Nullable String listed) implements FeedCommand {
+    public Adopt(String origin) {
+      this(origin, null);
+    }
+  }
+
+  /** Deletes one of the {@link Discards}. */
+  record RemoveDiscard(String id) implements FeedCommand {}
 
   /** Has a fresh full copy of a zone sent. The zone is served meanwhile. */
   record Refill(Name apex) implements FeedCommand {}
@@ -81,6 +101,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
 
   /** The leader's: signs over a suffix that an authority has offered to another island. */
   record Convey() implements FeedCommand {}
+
+  /** The leader's: sends an island more of the last transactions of zones that left the list. */
+  record SendTails(String island) implements FeedCommand {}
 
   /** The leader's: stores a part, or the sealed end, of a full copy of our own. */
   record Spool(byte[] message) implements FeedCommand {}

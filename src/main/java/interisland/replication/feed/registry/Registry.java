@@ -73,6 +73,16 @@ public final class Registry {
     public @Nullable SortedSet<String> serialsHeard;
 
     public List<Orphan> orphans = new ArrayList<>();
+
+    /**
+     * By each epoch that was restored from, the number of the last heartbeat that its backup had.
+     */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<Long, Long> restoredBeats = new TreeMap<>();
+
+    /** The islands that have had their say, since the last restore, on which zones were hidden. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedSet<String> hidesHeard = new TreeSet<>();
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */
@@ -325,12 +335,20 @@ public final class Registry {
     feed.keys.see(keys);
   }
 
+  private static boolean hasReturned(@Nullable FeedSubscriber subscriber) {
+    return subscriber != null && !subscriber.isStandIn();
+  }
+
   private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
     List<ZonePattern> patterns = new ArrayList<>(ours);
     patterns.addAll(feed.wanted.inherited());
+    var _ =
+        feed.wanted.forgetDeparted(
+            island -> !topology().isIsland(island) || hasReturned(feed.subscribers.get(island)));
+    feed.wanted.ofDeparted().forEach(patterns::add);
     String upstream = topology().upstream(feed.origin);
     feed.subscribers.values().stream()
-        .filter(subscriber -> !subscriber.island.equals(upstream))
+        .filter(subscriber -> !(subscriber.island.equals(upstream) && subscriber.isStandIn()))
         .forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
     Choice wanted = new Choice(patterns);
     if (wanted.patterns().equals(feed.wanted.patterns())) {

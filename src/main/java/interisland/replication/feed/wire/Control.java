@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** A message that steers a session between a subscriber and its upstream. */
 public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
+  static final int MAX_PLACES = 2000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
   private static final int OPEN = 0;
@@ -33,10 +34,16 @@ public record Control(String origin, long session, Body body) {
   private static final int FORGOTTEN = 16;
   private static final int WITHDRAWN = 17;
   private static final int STEER = 18;
+  private static final int HID = 24;
+  private static final int SAW_HIDDEN = 25;
   private static final int COMPARE = 30;
   private static final int DIVERGED = 31;
   private static final int DOUBTED = 32;
   private static final int JUDGED = 33;
+  private static final int COMPARED = 34;
+  private static final int ASK_TAILS = 35;
+  private static final int KEEPING = 36;
+  private static final int UNNEEDED = 37;
 
   public sealed interface Body {}
 
@@ -69,6 +76,12 @@ public record Control(String origin, long session, Body body) {
    * The answer to a {@link Compare}, in no session: the heads that are not of the sender's history.
    */
   public record Diverged(List<Position> heads) implements Body {}
+
+  /**
+   * The origin's other answer to a {@link Compare} in no session: the heads that are of its
+   * history, and those from before the history that it keeps.
+   */
+  public record Compared(List<Position> same, List<Position> unknown) implements Body {}
 
   /** A parked message waits until this many messages of the lane have come. */
   public record Await(SessionStream lane, long messages) implements Body {}
@@ -106,11 +119,45 @@ public record Control(String origin, long session, Body body) {
   /** From the origin, in no session: which of the zones in a {@link Forgotten} it hides. */
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
 
+  /**
+   * From the origin, in no session: the zones with these numbers left its list at this heartbeat
+   * because they were hidden. It has no names, as the receiver may never have heard them.
+   */
+  public record Hid(long epoch, long beat, List<Long> ids) implements Body {}
+
+  /** To an origin that has begun anew, in no session: the zones that it had hidden. */
+  public record SawHidden(List<HiddenZone> zones) implements Body {}
+
+  /** A zone, and the heartbeat at which it was hidden. */
+  public record HiddenZone(Name apex, long epoch, long beat) {}
+
   /** To an origin, in no session: asks whether it knew these versions, which have no stamps. */
   public record Doubted(List<Version> versions) implements Body {}
 
   /** From the origin, in no session: the answer to a {@link Doubted}. */
   public record Judged(List<Version> known, List<Version> unknown) implements Body {}
+
+  /** To an origin, in no session: asks for the {@linkplain TailPart tails} after these places. */
+  public record AskTails(List<Place> places) implements Body {}
+
+  /** From an origin, in no session: it keeps these {@link Resumptions} for the receiver. */
+  public record Keeping(List<Place> places) implements Body {}
+
+  /** To an origin, in no session: the sender needs none of these {@link Resumptions}. */
+  public record Unneeded(List<Place> places) implements Body {}
+
+  /**
+   * A sequence of a zone.
+   *
+   * @param id the zone's number, or {@link #UNLISTED}
+   */
+  public record Place(Name apex, long id, long sequence) {
+    public static final long UNLISTED = 0;
+
+    public static Place inTail(Name apex, long sequence) {
+      return new Place(apex, UNLISTED, sequence);
+    }
+  }
 
   /**
    * One version of a whole zone, which may have no number any more.
@@ -212,6 +259,10 @@ public record Control(String origin, long session, Body body) {
       case Compare compare ->
           writePositions(table.u8(COMPARE).varint(compare.epoch()), compare.heads());
       case Diverged diverged -> writePositions(table.u8(DIVERGED), diverged.heads());
+      case Compared compared -> {
+        writePositions(table.u8(COMPARED), compared.same());
+        writePositions(table, compared.unknown());
+      }
       case Steer steer -> writePositions(table.u8(STEER), steer.positions());
       case Await await -> table.u8(AWAIT).u8(await.lane().index).varint(await.messages());
       case Close close -> table.u8(CLOSE).u8(close.keepHistory() ? 1 : 0);
@@ -235,11 +286,23 @@ public record Control(String origin, long session, Body body) {
       }
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
+      case Hid hid -> {
+        table.u8(HID).varint(hid.epoch()).varint(hid.beat()).varint(hid.ids().size());
+        hid.ids().forEach(table::varint);
+      }
+      case SawHidden saw -> {
+        table.u8(SAW_HIDDEN).varint(saw.zones().size());
+        saw.zones()
+            .forEach(each -> table.sized(each.apex.wire()).varint(each.epoch).varint(each.beat));
+      }
       case Doubted doubted -> writeVersions(table.u8(DOUBTED), doubted.versions());
       case Judged judged -> {
         writeVersions(table.u8(JUDGED), judged.known());
         writeVersions(table, judged.unknown());
       }
+      case AskTails asked -> writePlaces(table.u8(ASK_TAILS), asked.places());
+      case Keeping kept -> writePlaces(table.u8(KEEPING), kept.places());
+      case Unneeded spent -> writePlaces(table.u8(UNNEEDED), spent.places());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
     }
@@ -272,6 +335,7 @@ public record Control(String origin, long session, Body body) {
       case FORKED -> new Forked(Packing.list(in, MAX_POSITIONS, () -> ids.read(in)));
       case COMPARE -> new Compare(in.varint(), positions(in));
       case DIVERGED -> new Diverged(positions(in));
+      case COMPARED -> new Compared(positions(in), positions(in));
       case STEER -> new Steer(positions(in));
       case AWAIT ->
           new Await(
@@ -291,8 +355,19 @@ public record Control(String origin, long session, Body body) {
       }
       case FORGOTTEN -> new Forgotten(patterns(in));
       case WITHDRAWN -> new Withdrawn(patterns(in));
+      case HID ->
+          new Hid(in.varint(), number(in), Packing.list(in, MAX_POSITIONS, () -> number(in)));
+      case SAW_HIDDEN ->
+          new SawHidden(
+              Packing.list(
+                  in,
+                  MAX_POSITIONS,
+                  () -> new HiddenZone(Name.fromWire(in.sized()), in.varint(), number(in))));
       case DOUBTED -> new Doubted(versions(in));
       case JUDGED -> new Judged(versions(in), versions(in));
+      case ASK_TAILS -> new AskTails(places(in));
+      case KEEPING -> new Keeping(places(in));
+      case UNNEEDED -> new Unneeded(places(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       default -> new Other();
@@ -329,6 +404,16 @@ public record Control(String origin, long session, Body body) {
   private static List<Version> versions(ByteReader in) {
     return Packing.list(
         in, MAX_POSITIONS, () -> new Version(Name.fromWire(in.sized()), number(in), in.u64()));
+  }
+
+  private static void writePlaces(ByteWriter out, List<Place> places) {
+    out.varint(places.size());
+    places.forEach(each -> out.sized(each.apex.wire()).varint(each.id).varint(each.sequence));
+  }
+
+  private static List<Place> places(ByteReader in) {
+    return Packing.list(
+        in, MAX_PLACES, () -> new Place(Name.fromWire(in.sized()), number(in), number(in)));
   }
 
   private static List<ZonePattern> patterns(ByteReader in) {
