@@ -2,16 +2,17 @@ package interisland.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.heap.HeapBudget;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {
-  private final ConnectionBudget budget = new ConnectionBudget(100 << 20);
+  private final ConnectionBudget budget = new ConnectionBudget(new HeapBudget(4L << 30), 100 << 20);
   private final List<String> evicted = new ArrayList<>();
 
-  private ConnectionBudget.Account open(String name, int host, Standing standing, long mebibytes) {
+  private HeapBudget.Account open(String name, int host, Standing standing, long mebibytes) {
     var account =
         budget.open(InetAddress.ofLiteral("10.0.0." + host), standing, () -> evicted.add(name));
     account.add(mebibytes << 20);
@@ -34,7 +35,7 @@ class ConnectionBudgetTest {
   @Test
   void noStandingPaysForAnother() {
     var keyed = open("keyed", 1, Standing.OUTSIDER, 90);
-    keyed.keyShown();
+    budget.keyShown(keyed);
     var insider = open("insider", 2, Standing.INSIDER, 40);
     open("first", 1, Standing.OUTSIDER, 60);
     open("second", 1, Standing.OUTSIDER, 60);

@@ -221,7 +221,7 @@ public final class Machine {
   void hearLink(byte[] datagram) {
     Running now = running;
     if (now != null) {
-      now.link.execute(() -> now.gateway.island().transport().receive(datagram));
+      now.link.execute(() -> now.gateway.island().transport().receive(datagram, ""));
     }
   }
 

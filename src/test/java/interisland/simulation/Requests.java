@@ -102,7 +102,7 @@ final class Requests {
 
   private void read(String sender, byte[] datagram) {
     fragments
-        .accept(Bundle.decode(datagram))
+        .accept(Bundle.decode(datagram), "")
         .ifPresent(whole -> read(sender, new ByteReader(whole.payload())));
   }
 

@@ -8,10 +8,13 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -157,9 +160,8 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
-        // The oldest gives way, so that connections which never speak cannot keep a peer out.
         if (handshaking.size() >= MAX_HANDSHAKES) {
-          discard(handshaking.poll());
+          dropAHandshake();
         }
         dropSilent();
         if (inbound.size() >= MAX_CONNECTIONS) {
@@ -176,6 +178,16 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         }
       }
     }
+  }
+
+  /** The oldest from the address with most gives way, so that no stranger can keep a peer out. */
+  private void dropAHandshake() {
+    List<Socket> all = List.copyOf(handshaking);
+    List<InetAddress> callers = all.stream().map(Socket::getInetAddress).toList();
+    all.stream()
+        .max(Comparator.comparingInt(each -> Collections.frequency(callers, each.getInetAddress())))
+        .filter(handshaking::remove)
+        .ifPresent(TlsNetwork::discard);
   }
 
   /** Readers have no timeout, which would cost each message two more system calls. */

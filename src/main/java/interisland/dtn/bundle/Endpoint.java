@@ -45,6 +45,11 @@ public final class Endpoint {
     return service;
   }
 
+  /** What its encoding and its text take of the heap. */
+  int heldBytes() {
+    return encoded.length + (dtnPart == null ? 0 : Character.BYTES * dtnPart.length());
+  }
+
   static Endpoint read(ByteReader in) {
     Items.expectPair(in);
     long scheme = Items.number(in);

@@ -119,15 +119,14 @@ final class BundleFraming {
   }
 
   /** Empty for a fragment, a frame that we cannot read, and all that no known party sent to us. */
-  Optional<Opened> open(Topology topology, byte[] datagram, long now) {
+  Optional<Opened> open(Topology topology, byte[] datagram, String address, long now) {
     Optional<Bundle> whole;
     try {
       Bundle part = Bundle.decode(datagram);
-      topology
-          .name(part.source().node())
-          .ifPresent(
-              party -> arrived.merge(party, (long) datagram.length + IP_AND_UDP_BYTES, Long::sum));
-      whole = fragments.accept(part);
+      Optional<String> named = topology.name(part.source().node());
+      named.ifPresent(
+          party -> arrived.merge(party, (long) datagram.length + IP_AND_UDP_BYTES, Long::sum));
+      whole = fragments.accept(part, address + " " + named.orElse(""));
     } catch (MalformedException e) {
       if (Bundle.begins(datagram)) {
         deleted(String.valueOf(e.getMessage()), now);

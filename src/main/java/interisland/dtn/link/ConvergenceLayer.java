@@ -3,6 +3,7 @@ package interisland.dtn.link;
 import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -19,6 +20,13 @@ public interface ConvergenceLayer {
     /** A connection that has yet to carry what it was given a while ago. */
     BEHIND,
     DISCONNECTED
+  }
+
+  /** What a layer hands its bundles to, on the link's loop. */
+  @FunctionalInterface
+  interface Receiver {
+    /** Returns the neighbour that is proven to have made a bundle from this IP address, if any. */
+    Optional<String> receive(byte[] bundle, String address);
   }
 
   /** Never blocks. */

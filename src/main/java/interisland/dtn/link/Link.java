@@ -272,10 +272,15 @@ public final class Link {
     return backlog.lateMs(destination);
   }
 
-  /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
+  /** Takes a datagram from a wire that has no addresses. */
   public Optional<String> receive(byte[] datagram) {
+    return receive(datagram, "");
+  }
+
+  /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
+  public Optional<String> receive(byte[] datagram, String address) {
     long now = node.clock().now();
-    BundleFraming.Opened opened = envelopes.open(topology, datagram, now).orElse(null);
+    BundleFraming.Opened opened = envelopes.open(topology, datagram, address, now).orElse(null);
     if (opened == null) {
       return Optional.empty();
     }

@@ -2,6 +2,7 @@ package interisland.dtn.link;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,12 +16,11 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,11 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private static final int USUAL_BYTES = 2048;
 
   /** Datagrams that wait for the link loop. More are lost, as in a full socket. */
-  private static final int MAX_WAITING = 8192;
+  private static final int MAX_WAITING =
+      (int) Math.min(8192, HeapBudget.PROCESS.heapBytes() / 8 / USUAL_BYTES);
+
+  /** So many more may wait from addresses that are no neighbour's. */
+  private static final int MAX_STRANGERS_WAITING = 1024;
 
   private final DatagramChannel channel;
   private Map<String, List<InetSocketAddress>> neighbours;
@@ -53,6 +57,11 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
+  private final Semaphore strangersWaiting = new Semaphore(MAX_STRANGERS_WAITING);
+
+  /** The listed and the unlisted addresses, for the thread that receives. */
+  private final Set<SocketAddress> familiar = ConcurrentHashMap.newKeySet();
+
   private volatile double spareShare = 1;
   private volatile Runnable refresh = () -> {};
 
@@ -61,6 +70,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     this.channel = channel;
     this.neighbours = neighbours;
     this.alarms = alarms;
+    neighbours.values().forEach(familiar::addAll);
   }
 
   public static UdpConvergenceLayer open(
@@ -78,7 +88,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   /** Hands each datagram to {@link Link#receive}, on the link's loop. */
-  public void start(Loop loop, Function<byte[], Optional<String>> link) {
+  public void start(Loop loop, Receiver link) {
     Thread.ofPlatform().name("link-socket").daemon().start(() -> receive(loop, link));
   }
 
@@ -92,6 +102,8 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       }
     }
     neighbours = addresses;
+    familiar.retainAll(new HashSet<>(unlisted.values()));
+    addresses.values().forEach(familiar::addAll);
   }
 
   /**
@@ -212,22 +224,24 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
-  private void receive(Loop loop, Function<byte[], Optional<String>> link) {
+  private void receive(Loop loop, Receiver link) {
     ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
     SpareGathering gathering = new SpareGathering();
     while (channel.isOpen()) {
       try {
         long asked = System.nanoTime();
-        SocketAddress from = channel.receive(buffer.clear());
+        var from = (InetSocketAddress) channel.receive(buffer.clear());
         LockSupport.parkNanos(gathering.pauseAfter(asked, System.nanoTime()));
         byte[] datagram = new byte[buffer.flip().remaining()];
         buffer.get(datagram);
         int places = 1 + datagram.length / USUAL_BYTES;
-        if (waiting.tryAcquire(places)) {
+        Semaphore room = familiar.contains(from) ? waiting : strangersWaiting;
+        if (room.tryAcquire(places)) {
           loop.execute(
               () -> {
-                waiting.release(places);
-                link.apply(datagram).ifPresent(party -> heard(party, from));
+                room.release(places);
+                link.receive(datagram, from.getAddress().getHostAddress())
+                    .ifPresent(party -> heard(party, from));
               });
         }
       } catch (IOException e) {
@@ -236,14 +250,16 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
-  private void heard(String party, SocketAddress from) {
-    if (from instanceof InetSocketAddress address) {
-      if (listed(party).contains(address)) {
-        chosen.put(party, listed(party).indexOf(address));
-        unlisted.remove(party);
-      } else {
-        unlisted.put(party, address);
-      }
+  private void heard(String party, InetSocketAddress address) {
+    InetSocketAddress former = unlisted.remove(party);
+    if (former != null && !former.equals(address)) {
+      familiar.remove(former);
+    }
+    familiar.add(address);
+    if (listed(party).contains(address)) {
+      chosen.put(party, listed(party).indexOf(address));
+    } else {
+      unlisted.put(party, address);
     }
   }
 }

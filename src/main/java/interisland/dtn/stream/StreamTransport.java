@@ -123,9 +123,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   /** See {@link Link#receive}. Call it on the link's loop. */
-  public Optional<String> receive(byte[] datagram) {
+  public Optional<String> receive(byte[] datagram, String address) {
     Running now = running;
-    return now == null ? Optional.empty() : now.link.receive(datagram);
+    return now == null ? Optional.empty() : now.link.receive(datagram, address);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package interisland.dtn.tcp;
 
+import interisland.base.heap.HeapBudget;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -28,8 +29,10 @@ final class Connections {
 
   private final long ownNode;
   private final Events events;
+  private final SessionBudget budget;
 
-  Connections(long ownNode, Events events) {
+  Connections(long ownNode, SessionBudget budget, Events events) {
+    this.budget = budget;
     this.ownNode = ownNode;
     this.events = events;
   }
@@ -59,7 +62,7 @@ final class Connections {
 
   /** Returns why the session has ended. */
   private String dialOnce(TcpAddress address, Consumer<Session> begun) throws InterruptedException {
-    Session session = session(address, new Socket(), true);
+    Session session = session(address, new Socket(), address.socket().getHostString(), true);
     try {
       session.socket.connect(address.socket(), CONNECT_MS);
       session.run(() -> begun.accept(session), bundle -> events.received(session, bundle));
@@ -69,7 +72,7 @@ final class Connections {
     } catch (IOException e) {
       return String.valueOf(e.getMessage());
     } finally {
-      session.close();
+      session.release();
       events.ended(session);
     }
   }
@@ -92,7 +95,8 @@ final class Connections {
 
   private void acceptOne(TcpAddress address, ServerSocket listener) throws InterruptedException {
     try {
-      Session session = session(address, listener.accept(), false);
+      Socket socket = listener.accept();
+      Session session = session(address, socket, socket.getInetAddress().getHostAddress(), false);
       events.accepted(session);
       Thread.ofVirtual().name("link-tcp-reader").start(() -> serve(session));
     } catch (IOException e) {
@@ -107,14 +111,16 @@ final class Connections {
     } catch (IOException | InterruptedException e) {
       LOG.debug("the session with {} failed", session.socket.getRemoteSocketAddress(), e);
     } finally {
+      session.release();
       events.ended(session);
     }
   }
 
-  private Session session(TcpAddress address, Socket socket, boolean dialled) {
+  private Session session(TcpAddress address, Socket socket, String peer, boolean dialled) {
+    HeapBudget.Pool pool = dialled ? budget.neighbours() : budget.strangers();
     return switch (address.protocol()) {
-      case TCPCL -> new TcpclSession(socket, ownNode, dialled);
-      case STCP -> new StcpSession(socket);
+      case TCPCL -> new TcpclSession(socket, peer, pool, ownNode, dialled);
+      case STCP -> new StcpSession(socket, peer, pool);
     };
   }
 }

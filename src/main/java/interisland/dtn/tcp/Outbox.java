@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.LongFunction;
@@ -18,9 +19,15 @@ final class Outbox {
   /** A peer that sends and never reads would otherwise fill the heap with acknowledgements. */
   private static final int MAX_CONTROL = 65_536;
 
+  /** What such a message takes of the heap while it waits. */
+  private static final int CONTROL_BYTES = 80;
+
   record Message(long transfer, byte[] bytes) {}
 
-  private final Deque<Message> control = new ArrayDeque<>();
+  /** Linked, since an array would keep the size of the longest queue. */
+  @SuppressWarnings("JdkObsolete")
+  private final Deque<Message> control = new LinkedList<>();
+
   private final Deque<Message> data = new ArrayDeque<>();
 
   /** When each unfinished transfer was offered, in nanoseconds. */
@@ -82,6 +89,16 @@ final class Outbox {
     closed = true;
     data.clear();
     notifyAll();
+  }
+
+  /** Drops all messages. */
+  synchronized void discard() {
+    close();
+    control.clear();
+  }
+
+  synchronized long controlBytes() {
+    return (long) CONTROL_BYTES * control.size();
   }
 
   synchronized boolean isClosed() {

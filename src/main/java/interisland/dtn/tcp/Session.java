@@ -1,5 +1,6 @@
 package interisland.dtn.tcp;
 
+import interisland.base.heap.HeapBudget;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -27,14 +28,25 @@ abstract sealed class Session permits StcpSession, TcpclSession {
   private static final Duration LAST_WORDS = Duration.ofSeconds(1);
   private static final Duration QUEUE = Duration.ofSeconds(1);
   private static final int MAX_UNFINISHED = 256;
+
+  /** A bundle grows in a buffer that doubles, and is copied once it is whole. */
+  private static final int COPIES = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   final Outbox outbox = new Outbox();
   final Socket socket;
+  final HeapBudget.Account account;
+
+  /** The peer's IP address. */
+  final String address;
+
   private volatile Duration handshake = Duration.ZERO;
 
-  Session(Socket socket) {
+  Session(Socket socket, String address, HeapBudget.Pool pool) {
     this.socket = socket;
+    this.address = address;
+    this.account = pool.open(address, this::close);
   }
 
   /** Returns once bundles may be sent. */
@@ -42,6 +54,9 @@ abstract sealed class Session permits StcpSession, TcpclSession {
 
   /** Reads until the peer ends the session. */
   abstract void read(DataInputStream in, Consumer<byte[]> bundles) throws IOException;
+
+  /** How much has come of a bundle that is not yet whole. */
+  abstract int arrivingBytes();
 
   abstract List<byte[]> messages(long transfer, byte[] bundle);
 
@@ -107,8 +122,14 @@ abstract sealed class Session permits StcpSession, TcpclSession {
     }
   }
 
+  /** From the thread that has read, at the session's end. */
+  final void release() {
+    close();
+    account.close();
+  }
+
   final void close() {
-    outbox.close();
+    outbox.discard();
     try {
       socket.close();
     } catch (IOException e) {
@@ -116,11 +137,23 @@ abstract sealed class Session permits StcpSession, TcpclSession {
     }
   }
 
-  /** Reads so many bytes, if that is within a limit. */
-  static byte[] bytes(DataInputStream in, long length, int limit) throws IOException {
+  /**
+   * Charges what the session holds, and so many bytes that it is about to read. Only the thread
+   * that reads may call.
+   */
+  final void charge(long coming) throws IOException {
+    account.set(COPIES * (arrivingBytes() + coming) + outbox.controlBytes());
+    if (!account.isOpen()) {
+      throw new IOException("it holds more memory than it may");
+    }
+  }
+
+  /** Reads so many bytes, if that is within a limit and there is room. */
+  final byte[] bytes(DataInputStream in, long length, int limit) throws IOException {
     if (length < 0 || length > limit) {
       throw new ProtocolException("it sends " + Long.toUnsignedString(length) + " bytes at once");
     }
+    charge(length);
     byte[] bytes = new byte[(int) length];
     in.readFully(bytes);
     return bytes;

@@ -1,6 +1,7 @@
 package interisland.dtn.tcp;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.heap.HeapBudget;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -10,8 +11,8 @@ import java.util.function.Consumer;
 
 /** ION's simple layer: each bundle follows its length in 32 bits, and length 0 is a keepalive. */
 final class StcpSession extends Session {
-  StcpSession(Socket socket) {
-    super(socket);
+  StcpSession(Socket socket, String address, HeapBudget.Pool pool) {
+    super(socket, address, pool);
   }
 
   /** There is no handshake, and a peer need not send anything. */
@@ -23,11 +24,21 @@ final class StcpSession extends Session {
   @Override
   void read(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
     while (isOpen()) {
-      byte[] bundle = bytes(in, Integer.toUnsignedLong(in.readInt()), MAX_BUNDLE_BYTES);
-      if (bundle.length > 0) {
-        bundles.accept(bundle);
-      }
+      readBundle(in, bundles);
+      charge(0);
     }
+  }
+
+  private void readBundle(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
+    byte[] bundle = bytes(in, Integer.toUnsignedLong(in.readInt()), MAX_BUNDLE_BYTES);
+    if (bundle.length > 0) {
+      bundles.accept(bundle);
+    }
+  }
+
+  @Override
+  int arrivingBytes() {
+    return 0;
   }
 
   @Override

@@ -2,6 +2,7 @@ package interisland.dtn.tcp;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.link.ConvergenceLayer;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -39,6 +41,10 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   /** Bundles that wait for the link loop. The connections then wait too. */
   private static final int MAX_WAITING = 128;
 
+  /** Strangers' bundles wait apart, so that they take no place from a neighbour's. */
+  private static final int MAX_STRANGERS_WAITING = 4;
+
+  private static final long CLOSED_CHECK_MS = 50;
   private static final int FAILURES_FOR_ALARM = 4;
   private static final long FIRST_GREETING_MS = 1000;
   private static final long LAST_GREETING_MS = 60_000;
@@ -58,6 +64,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final ConvergenceLayer datagrams;
   private final Loop loop;
   private final Alarms alarms;
+  private final SessionBudget budget;
   private final Connections connections;
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final Map<String, Peer> peers = new HashMap<>();
@@ -70,19 +77,25 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Set<Session> unanswered = new HashSet<>();
 
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
-  private volatile Function<byte[], Optional<String>> link = _ -> Optional.empty();
+  private final Semaphore strangersWaiting = new Semaphore(MAX_STRANGERS_WAITING, true);
+  private volatile Receiver link = (_, _) -> Optional.empty();
   private volatile Function<String, List<byte[]>> greeting = _ -> List.of();
 
   public TcpConvergenceLayer(ConvergenceLayer datagrams, long ownNode, Loop loop, Alarms alarms) {
+    this(datagrams, ownNode, loop, alarms, HeapBudget.PROCESS);
+  }
+
+  TcpConvergenceLayer(
+      ConvergenceLayer datagrams, long ownNode, Loop loop, Alarms alarms, HeapBudget heap) {
+    this.budget = new SessionBudget(heap);
     this.datagrams = datagrams;
     this.loop = loop;
     this.alarms = alarms;
-    this.connections = new Connections(ownNode, new OntoLoop());
+    this.connections = new Connections(ownNode, budget, new OntoLoop());
   }
 
   /** Listens, and hands each bundle to the link, on its loop. Call it once, from any thread. */
-  public void start(List<TcpAddress> addresses, Function<byte[], Optional<String>> receiver)
-      throws IOException {
+  public void start(List<TcpAddress> addresses, Receiver receiver) throws IOException {
     link = receiver;
     for (TcpAddress address : addresses) {
       ServerSocket listener = new ServerSocket();
@@ -268,11 +281,22 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  private void called(Session session) {
+    keepLatest(strangers, session, MAX_STRANGERS);
+    // An agent sends no greeting, so its first bundle may be as large as any stranger's.
+    if (peers.values().stream()
+        .flatMap(peer -> peer.addresses.stream())
+        .anyMatch(listed -> session.socket.getInetAddress().equals(listed.socket().getAddress()))) {
+      session.account.moveTo(budget.callers());
+    }
+  }
+
   private void heard(Session session, String source, byte[] bundle) {
     unanswered.remove(session);
     if (!strangers.remove(session)) {
       return;
     }
+    session.account.moveTo(budget.callers());
     keepLatest(
         callers.computeIfAbsent(source, _ -> new LinkedHashSet<>()), session, MAX_SESSIONS_A_PARTY);
     Peer peer = peers.get(source);
@@ -292,12 +316,29 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final class OntoLoop implements Connections.Events {
     @Override
     public void accepted(Session session) {
-      inTurn(() -> keepLatest(strangers, session, MAX_STRANGERS));
+      inTurn(() -> called(session));
     }
 
     @Override
     public void received(Session session, byte[] bundle) {
-      inTurn(() -> link.apply(bundle).ifPresent(source -> heard(session, source, bundle)));
+      Semaphore places =
+          session.account.pool().equals(budget.strangers()) ? strangersWaiting : waiting;
+      try {
+        // A session that is closed to make room must let go of its bundle, however busy the loop
+        // is.
+        while (!places.tryAcquire(CLOSED_CHECK_MS, TimeUnit.MILLISECONDS)) {
+          if (!session.isOpen()) {
+            return;
+          }
+        }
+        execute(
+            places,
+            () ->
+                link.receive(bundle, session.address)
+                    .ifPresent(source -> heard(session, source, bundle)));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
     }
 
     @Override
@@ -314,9 +355,13 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
     private void inTurn(Runnable task) {
       waiting.acquireUninterruptibly();
+      execute(waiting, task);
+    }
+
+    private void execute(Semaphore taken, Runnable task) {
       loop.execute(
           () -> {
-            waiting.release();
+            taken.release();
             task.run();
           });
     }

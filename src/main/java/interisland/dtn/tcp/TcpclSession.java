@@ -3,17 +3,18 @@ package interisland.dtn.tcp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.heap.HeapBudget;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,27 +61,32 @@ final class TcpclSession extends Session {
   private static final int LEAST_BUNDLE_BYTES = 1500;
 
   private static final int MAX_ITEMS_BYTES = 65_536;
+  private static final int KEPT_ID_BYTES = 64;
 
-  private record Item(boolean critical, int type, byte[] value) {
-    boolean isTransferLength() {
-      return type == ITEM_TRANSFER_LENGTH && value.length == Long.BYTES;
+  /**
+   * What a list of extension items asks for.
+   *
+   * @param lengths the lengths that it states for a transfer
+   */
+  private record Items(
+      boolean anyCritical, boolean unknownCritical, LongSummaryStatistics lengths) {
+    boolean allowLength(long bytes) {
+      return lengths.getCount() == 0 || (lengths.getMin() == bytes && lengths.getMax() == bytes);
     }
   }
 
   /** The bundle that is arriving. */
-  private record Transfer(long number, List<Item> items, ByteWriter bytes) {
+  private record Transfer(long number, Items items, ByteWriter bytes) {
     /** The reason to refuse it, now that a segment has been added. */
     OptionalInt fault(boolean ended) {
-      if (items.stream().anyMatch(item -> item.critical && !item.isTransferLength())) {
+      if (items.unknownCritical) {
         return OptionalInt.of(REFUSE_EXTENSION_FAILURE);
       } else if (bytes.size() > MAX_BUNDLE_BYTES) {
         return OptionalInt.of(REFUSE_NO_RESOURCES);
       }
-      boolean otherLength =
-          items.stream()
-              .filter(Item::isTransferLength)
-              .anyMatch(item -> ByteBuffer.wrap(item.value).getLong() != bytes.size());
-      return ended && otherLength ? OptionalInt.of(REFUSE_NOT_ACCEPTABLE) : OptionalInt.empty();
+      return ended && !items.allowLength(bytes.size())
+          ? OptionalInt.of(REFUSE_NOT_ACCEPTABLE)
+          : OptionalInt.empty();
     }
   }
 
@@ -95,8 +101,8 @@ final class TcpclSession extends Session {
 
   private @Nullable Transfer arriving;
 
-  TcpclSession(Socket socket, long ownNode, boolean dialled) {
-    super(socket);
+  TcpclSession(Socket socket, String address, HeapBudget.Pool pool, long ownNode, boolean dialled) {
+    super(socket, address, pool);
     this.ownNode = ownNode;
     this.dialled = dialled;
   }
@@ -154,12 +160,18 @@ final class TcpclSession extends Session {
     keepaliveSeconds = Math.min(KEEPALIVE.toSeconds(), in.readUnsignedShort());
     segmentBytes = atMost(SEGMENT_BYTES, in.readLong());
     largestBundle = atMost(MAX_BUNDLE_BYTES, in.readLong());
-    peerId = new String(bytes(in, in.readUnsignedShort(), MAX_ITEMS_BYTES), UTF_8);
-    if (items(in).stream().anyMatch(Item::critical)) {
+    peerId = readId(in);
+    if (items(in).anyCritical) {
       throw refusal(TERM_CONTACT_FAILURE, "it requires an extension of TCPCL");
     } else if (segmentBytes < LEAST_SEGMENT_BYTES || largestBundle < LEAST_BUNDLE_BYTES) {
       throw refusal(TERM_CONTACT_FAILURE, "its largest segment or bundle is too small");
     }
+  }
+
+  /** Gives only as much of a node's ID as tells it from any neighbour's. */
+  private String readId(DataInputStream in) throws IOException {
+    byte[] id = bytes(in, in.readUnsignedShort(), MAX_ITEMS_BYTES);
+    return new String(id, 0, Math.min(id.length, KEPT_ID_BYTES), UTF_8);
   }
 
   @Override
@@ -169,12 +181,15 @@ final class TcpclSession extends Session {
     } catch (SocketTimeoutException e) {
       control(new ByteWriter().u8(SESS_TERM).u8(0).u8(TERM_IDLE));
       throw e;
+    } finally {
+      arriving = null; // a session that has ended may wait long for the link loop
     }
   }
 
   private void readMessages(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
     boolean ending = false;
     while (!ending || arriving != null) {
+      charge(0);
       int type = in.readUnsignedByte();
       switch (type) {
         case XFER_SEGMENT -> readSegment(in, bundles);
@@ -204,8 +219,10 @@ final class TcpclSession extends Session {
   private void readSegment(DataInputStream in, Consumer<byte[]> bundles) throws IOException {
     int flags = in.readUnsignedByte();
     long number = in.readLong();
-    Transfer transfer =
-        (flags & SEGMENT_START) != 0 ? new Transfer(number, items(in), new ByteWriter()) : arriving;
+    if ((flags & SEGMENT_START) != 0) {
+      arriving = new Transfer(number, items(in), new ByteWriter());
+    }
+    Transfer transfer = arriving;
     byte[] data = bytes(in, in.readLong(), MAX_BUNDLE_BYTES);
     boolean ended = (flags & SEGMENT_END) != 0;
     outbox.moved(); // the peer's acknowledgements may be queued behind its own bundles
@@ -238,16 +255,30 @@ final class TcpclSession extends Session {
     }
   }
 
-  private static List<Item> items(DataInputStream from) throws IOException {
+  private Items items(DataInputStream from) throws IOException {
     byte[] all = bytes(from, Integer.toUnsignedLong(from.readInt()), MAX_ITEMS_BYTES);
     var in = new DataInputStream(new ByteArrayInputStream(all));
-    List<Item> items = new ArrayList<>();
+    boolean anyCritical = false;
+    boolean unknownCritical = false;
+    var lengths = new LongSummaryStatistics();
     while (in.available() > 0) {
       boolean critical = (in.readUnsignedByte() & ITEM_CRITICAL) != 0;
       int type = in.readUnsignedShort();
-      items.add(new Item(critical, type, bytes(in, in.readUnsignedShort(), all.length)));
+      int size = in.readUnsignedShort();
+      anyCritical |= critical;
+      if (type == ITEM_TRANSFER_LENGTH && size == Long.BYTES) {
+        lengths.accept(in.readLong());
+      } else {
+        unknownCritical |= critical;
+        in.skipNBytes(size);
+      }
     }
-    return items;
+    return new Items(anyCritical, unknownCritical, lengths);
+  }
+
+  @Override
+  int arrivingBytes() {
+    return arriving == null ? 0 : arriving.bytes.size();
   }
 
   @Override

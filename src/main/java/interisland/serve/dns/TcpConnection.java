@@ -1,9 +1,9 @@
 package interisland.serve.dns;
 
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
-import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,7 +52,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final InetAddress client;
   private final TcpWorker worker;
   private final TcpListener listener;
-  private final ConnectionBudget.Account account;
+  private final HeapBudget.Account account;
   private final AtomicLong unsent = new AtomicLong();
   private final AtomicInteger underWay = new AtomicInteger();
   private final AtomicBoolean due = new AtomicBoolean();
@@ -293,13 +293,13 @@ final class TcpConnection implements SignedRequests.Replies {
   @Override
   public void keyShown() {
     if (standing() != Standing.KEYED) {
-      account.keyShown();
+      listener.budget.keyShown(account);
       listener.regroup(this);
     }
   }
 
   Standing standing() {
-    return account.standing();
+    return listener.budget.standing(account);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package interisland.serve.dns;
 
+import interisland.base.heap.HeapBudget;
 import interisland.base.udp.Families;
 import interisland.cluster.fence.FencePort;
 import interisland.serve.ConnectionBudget;
@@ -61,7 +62,7 @@ final class TcpListener implements AutoCloseable {
   /** Gives each new connection's certificate. Null on the plain port. */
   private final @Nullable Supplier<SSLContext> tls;
 
-  final ConnectionBudget budget = new ConnectionBudget(MAX_HELD_BYTES);
+  final ConnectionBudget budget = new ConnectionBudget(HeapBudget.PROCESS, MAX_HELD_BYTES);
 
   /** Each connection, and whose limit it counts against. */
   private final Map<TcpConnection, Group> connections = new ConcurrentHashMap<>();

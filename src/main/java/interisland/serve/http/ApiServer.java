@@ -2,6 +2,7 @@ package interisland.serve.http;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.base.udp.Families;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
@@ -77,7 +78,7 @@ public final class ApiServer implements AutoCloseable {
   public ApiServer(
       ServerSocketChannel socket, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
       throws IOException {
-    this(socket, tls, access, groups, Runtime.getRuntime().maxMemory());
+    this(socket, tls, access, groups, HeapBudget.PROCESS);
   }
 
   ApiServer(
@@ -85,10 +86,10 @@ public final class ApiServer implements AutoCloseable {
       Optional<SSLContext> tls,
       Access access,
       List<RouteGroup> groups,
-      long heapBytes)
+      HeapBudget heap)
       throws IOException {
     this.access = access;
-    budget = new Budget(heapBytes / 4);
+    budget = new Budget(heap.heapBytes() / 4);
     router = new Router(groups);
     QueuedThreadPool threads = new QueuedThreadPool(8, 2);
     threads.setName("http");
@@ -100,7 +101,7 @@ public final class ApiServer implements AutoCloseable {
     connector =
         new BoundedConnector(
             server,
-            new ConnectionBudget(heapBytes / 8 / Standing.values().length),
+            new ConnectionBudget(heap, heap.heapBytes() / 8 / Standing.values().length),
             access,
             protocols(tls));
     connector.setHost(socket.socket().getInetAddress().getHostAddress());
@@ -209,7 +210,7 @@ public final class ApiServer implements AutoCloseable {
     MeteredEndPoint connection = MeteredEndPoint.of(request);
     Call call = new Call(request, response, access, budget, traffic);
     if (call.hasToken()) {
-      connection.account.keyShown();
+      connector.keyShown(connection);
     }
     int admitted = 0;
     try {

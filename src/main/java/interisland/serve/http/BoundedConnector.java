@@ -61,13 +61,18 @@ final class BoundedConnector extends ServerConnector {
     super.onEndPointClosed(socket);
   }
 
+  void keyShown(MeteredEndPoint socket) {
+    budget.keyShown(socket.account);
+  }
+
   /** Notes that calls have been admitted on a connection, or with a negative number ended. */
   void count(MeteredEndPoint socket, int change) {
     EndPoint oldest = null;
     synchronized (idle) {
       idle.values().forEach(sockets -> sockets.remove(socket));
       if (socket.count(change) == 0 && socket.isOpen()) {
-        var alike = idle.computeIfAbsent(socket.account.standing(), _ -> new LinkedHashSet<>());
+        var alike =
+            idle.computeIfAbsent(budget.standing(socket.account), _ -> new LinkedHashSet<>());
         alike.add(socket);
         oldest = alike.size() > MAX_IDLE ? alike.removeFirst() : null;
       }

@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
@@ -11,6 +12,7 @@ import java.nio.channels.SocketChannel;
 import org.eclipse.jetty.http2.HTTP2Connection;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
@@ -35,7 +37,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   /** Room for the alerts with which TLS closes. */
   private static final int AHEAD_BYTES = 256;
 
-  final ConnectionBudget.Account account;
+  final HeapBudget.Account account;
 
   /** What {@link #hasInputEnded} has read and Jetty has not. It guards itself and the reading. */
   private final ByteBuffer ahead = BufferUtil.allocate(AHEAD_BYTES);
@@ -44,6 +46,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
 
   // The lock guards these.
   private final Object lock = new Object();
+  private final TlsInput tlsInput = new TlsInput();
   private int calls;
   private int lastRead;
 
@@ -81,6 +84,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   int count(int change) {
     synchronized (lock) {
       calls += change;
+      tlsInput.understood();
       beforeCall = Math.min(lastRead, ApiServer.MAX_HEADER_BYTES);
       return calls;
     }
@@ -101,7 +105,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
 
   @Override
   public int fill(ByteBuffer buffer) throws IOException {
-    charge();
+    chargeOrFail();
     // Jetty reads until nothing comes, on the one thread that all connections share.
     if (hadItsTurn && CallThreads.isShared()) {
       hadItsTurn = false;
@@ -114,9 +118,27 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
         lastRead = read;
         beforeCall = Math.min(beforeCall + read, ApiServer.MAX_HEADER_BYTES);
         whileStalled += getWriteFlusher().isPending() ? read : 0;
+        if (isTls()) {
+          tlsInput.add(buffer.slice(buffer.limit() - read, read));
+        }
+      }
+      // TLS is about to copy these bytes, and no further read need follow.
+      if (isTls()) {
+        chargeOrFail();
       }
     }
     return read;
+  }
+
+  private boolean isTls() {
+    return getConnection() instanceof SslConnection;
+  }
+
+  private void chargeOrFail() throws EofException {
+    charge();
+    if (!account.isOpen()) {
+      throw new EofException("there is no room for this connection");
+    }
   }
 
   private int read(ByteBuffer buffer) throws IOException {
@@ -172,7 +194,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
     }
     synchronized (lock) {
       bytes += (long) STREAM_BYTES * Math.max(0, streams - calls - measured) + measuredBytes;
-      bytes += HELD_A_BYTE * whileStalled;
+      bytes += HELD_A_BYTE * whileStalled + (calls == 0 ? tlsInput.heldBytes() : 0);
       bytes += calls == 0 ? IDLE_BYTES + beforeCall + (long) HELD_A_BYTE * parsedHeaderBytes() : 0;
     }
     account.set(bytes);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import interisland.Sockets;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.tools.lab.FreePorts;
@@ -51,6 +52,21 @@ class TlsNetworkTest {
     for (int size : sizes) {
       assertThat(received.poll(20, TimeUnit.SECONDS)).hasSize(size);
     }
+  }
+
+  @Test
+  void aStrangersConnectionsDoNotEndTheHandshakeOfAnotherAddress() throws Exception {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    int port = open(OURS).port();
+    Socket slowPeer = new Socket(host, port);
+    opened.add(slowPeer);
+    List<Socket> strangers = new ArrayList<>();
+    while (strangers.size() < 40) {
+      strangers.add(new Socket(host, port, InetAddress.ofLiteral("127.0.0.9"), 0));
+    }
+    opened.addAll(strangers);
+    assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
+    assertThat(Sockets.staysOpen(slowPeer)).isTrue();
   }
 
   /** Short messages fill the socket from the sender's own thread, and the rest must queue. */

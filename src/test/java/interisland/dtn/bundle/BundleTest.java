@@ -72,8 +72,8 @@ class BundleTest {
   @Test
   void joinsIonsFragmentsInEitherOrder() {
     var reassembler = new Reassembler();
-    assertThat(reassembler.accept(Bundle.decode(SECOND))).isEmpty();
-    assertThat(reassembler.accept(Bundle.decode(FIRST)).orElseThrow().payload())
+    assertThat(reassembler.accept(Bundle.decode(SECOND), "")).isEmpty();
+    assertThat(reassembler.accept(Bundle.decode(FIRST), "").orElseThrow().payload())
         .asString(UTF_8)
         .isEqualTo("0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN\0");
   }
@@ -159,7 +159,7 @@ class BundleTest {
     var reassembler = new Reassembler();
     assertThat(
             pieces.stream()
-                .flatMap(piece -> reassembler.accept(Bundle.decode(piece.encode())).stream()))
+                .flatMap(piece -> reassembler.accept(Bundle.decode(piece.encode()), "").stream()))
         .isNotEmpty()
         .allSatisfy(whole -> assertThat(whole.encode()).isEqualTo(ours(payload).encode()));
   }
@@ -178,7 +178,7 @@ class BundleTest {
       return;
     }
     assertThat(Bundle.decode(bundle.encode()).payload()).isEqualTo(bundle.payload());
-    assertThat(new Reassembler().accept(bundle).isPresent())
+    assertThat(new Reassembler().accept(bundle, "").isPresent())
         .isEqualTo(!bundle.primary().isFragment());
   }
 }

@@ -111,10 +111,10 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
     var framing = new BundleFraming(alarms, new SplittableRandom(1), _ -> {});
     byte[] old = probe(NOW - Duration.ofDays(46).toMillis());
     long later = NOW + Lifetimes.WRONG_CLOCK_AFTER_MS;
-    assertThat(framing.open(mars, old, NOW)).isEmpty();
-    assertThat(framing.open(mars, old, later)).isPresent();
-    assertThat(framing.open(mars, probe(NOW), later)).isPresent();
-    assertThat(framing.open(mars, old, later)).isEmpty();
+    assertThat(framing.open(mars, old, "", NOW)).isEmpty();
+    assertThat(framing.open(mars, old, "", later)).isPresent();
+    assertThat(framing.open(mars, probe(NOW), "", later)).isPresent();
+    assertThat(framing.open(mars, old, "", later)).isEmpty();
   }
 
   private static byte[] probe(long createdAt) {

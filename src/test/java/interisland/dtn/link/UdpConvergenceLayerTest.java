@@ -1,8 +1,10 @@
 package interisland.dtn.link;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -11,9 +13,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.nio.channels.DatagramChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class UdpConvergenceLayerTest {
@@ -49,7 +55,7 @@ class UdpConvergenceLayerTest {
 
       wire.start(
           loop,
-          _ -> {
+          (_, _) -> {
             loop.execute(
                 () -> {
                   wire.send("mars", new byte[] {2});
@@ -65,6 +71,54 @@ class UdpConvergenceLayerTest {
   }
 
   @Test
+  void aStrangersFloodLeavesRoomForANeighbourWhileTheLoopIsBusy() throws Exception {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    Loop busy =
+        new Loop() {
+          @Override
+          public long nanos() {
+            return 0;
+          }
+
+          @Override
+          public void schedule(long delayMs, Runnable task) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public void execute(Runnable task) {
+            tasks.add(task);
+          }
+        };
+    try (var neighbour = new DatagramSocket(ANY_PORT);
+        var stranger = new DatagramSocket(ANY_PORT);
+        var wire =
+            UdpConvergenceLayer.open(
+                ANY_PORT, Map.of("mars", List.of(address(neighbour))), new Alarms())) {
+      wire.send("mars", new byte[] {1});
+      DatagramPacket small = receive(neighbour);
+      List<Integer> sizes = new ArrayList<>();
+      wire.start(
+          busy,
+          (datagram, _) -> {
+            sizes.add(datagram.length);
+            return Optional.empty();
+          });
+      List<Runnable> waiting = new ArrayList<>();
+      for (int i = 0; i < 400; i++) {
+        stranger.send(new DatagramPacket(new byte[60_000], 60_000, small.getSocketAddress()));
+        neighbour.send(small);
+        // The stranger's share has room for 34 of these.
+        for (int taken = 0; taken < (i < 34 ? 2 : 1); taken++) {
+          waiting.add(requireNonNull(tasks.poll(20, TimeUnit.SECONDS)));
+        }
+      }
+      waiting.forEach(Runnable::run);
+      assertThat(sizes).filteredOn(size -> size == 1).hasSize(400);
+    }
+  }
+
+  @Test
   void answersAnAuthenticAddressThatIsNotListedAndTriesItAfterASilence() throws Exception {
     try (var listed = new DatagramSocket(ANY_PORT);
         var moved = new DatagramSocket(ANY_PORT);
@@ -76,7 +130,7 @@ class UdpConvergenceLayerTest {
       DatagramPacket packet = receive(listed);
       wire.start(
           loop,
-          _ -> {
+          (_, _) -> {
             loop.execute(
                 () -> {
                   wire.send("mars", new byte[] {2});

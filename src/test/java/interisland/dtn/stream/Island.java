@@ -75,7 +75,7 @@ final class Island {
         name,
         datagram -> {
           for (Gateway gateway : onlyListener == null ? gateways : List.of(onlyListener)) {
-            gateway.host.execute(() -> gateway.transport.receive(datagram));
+            gateway.host.execute(() -> gateway.transport.receive(datagram, ""));
           }
         },
         () -> keyring = space.keyring(name));

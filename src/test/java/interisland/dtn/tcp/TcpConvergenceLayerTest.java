@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.KnownBug;
+import interisland.base.heap.HeapBudget;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpRig.End;
@@ -19,10 +20,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The bytes on the wire, against a peer whose every message is spelt out. */
 class TcpConvergenceLayerTest {
@@ -156,6 +160,44 @@ class TcpConvergenceLayerTest {
     assertThat(rig.carrier()).isEqualTo(Carrier.CONNECTED);
   }
 
+  /** Without the budget it would be dropped too, but only after many more. */
+  @Test
+  void acknowledgementsThatAreNeverReadAreCharged() {
+    var session =
+        new TcpclSession(new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, false);
+    byte[] segments =
+        HexFormat.of().parseHex(segment(2, 0, "", "01") + segment(0, 0, "", "01").repeat(30_000));
+    assertThatThrownBy(
+            () -> session.read(new DataInputStream(new ByteArrayInputStream(segments)), _ -> {}))
+        .hasMessageContaining("more memory");
+    assertThat(session.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Protocol.class)
+  void strangersUnfinishedBundlesAreBoundedAndCostANeighbourNothing(Protocol protocol)
+      throws Exception {
+    try (TcpRig port = new TcpRig(protocol)) {
+      String large = hex(bundle(2, 120_000));
+      boolean simple = protocol == Protocol.STCP;
+      String opening = simple ? "" : HEADER + IONS_INIT;
+      String whole =
+          simple ? "%08x%s".formatted(large.length() / 2, large) : segment(3, 0, "", large);
+      End neighbour = port.dial().say(opening + whole);
+      assertThat(hex(port.received())).isEqualTo(large);
+      var _ = port.carrier();
+      neighbour.say(whole.substring(0, 100));
+
+      List<End> strangers = new ArrayList<>();
+      while (strangers.size() < 100) {
+        strangers.add(port.dial().say(opening + whole.substring(0, 100)));
+      }
+      eventually(() -> assertThat(strangers).filteredOn(End::staysOpen).hasSizeBetween(1, 30));
+      neighbour.say(whole.substring(100));
+      assertThat(hex(port.received())).isEqualTo(large);
+    }
+  }
+
   @Test
   void stcpPutsALengthBeforeEachBundle() throws Exception {
     try (TcpRig simple = new TcpRig(Protocol.STCP)) {
@@ -185,7 +227,8 @@ class TcpConvergenceLayerTest {
 
   @Test
   void aPeerThatIsBusySendingIsNotAtAStandstill() {
-    var session = new TcpclSession(new Socket(), 4, true);
+    var session =
+        new TcpclSession(new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, true);
     session.outbox.offer(_ -> List.of());
     eventually(() -> assertThat(session.outbox.standstill()).isGreaterThan(Duration.ofMillis(100)));
 

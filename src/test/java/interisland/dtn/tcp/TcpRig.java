@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.Sockets;
 import interisland.base.health.Alarms;
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.ThreadLoop;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.bundle.Endpoint;
@@ -39,9 +41,13 @@ final class TcpRig implements AutoCloseable {
   private static final InetAddress HOST = InetAddress.getLoopbackAddress();
   private static final int PATIENCE_MS = 20_000;
 
+  /** That of the smallest machine. */
+  private static final long HEAP_BYTES = 89 << 20;
+
   final Alarms alarms = new Alarms();
   final ThreadLoop loop = new ThreadLoop("link");
-  final TcpConvergenceLayer layer = new TcpConvergenceLayer((_, _) -> {}, 4, loop, alarms);
+  final TcpConvergenceLayer layer =
+      new TcpConvergenceLayer((_, _) -> {}, 4, loop, alarms, new HeapBudget(HEAP_BYTES));
   private final BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
   private final InetSocketAddress ours = new InetSocketAddress(HOST, FreePorts.next());
   private final ServerSocket theirs = new ServerSocket(0, 1, HOST);
@@ -78,6 +84,10 @@ final class TcpRig implements AutoCloseable {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
+    boolean staysOpen() {
+      return Sockets.staysOpen(socket);
+    }
+
     private byte[] note(String direction, byte[] bytes) {
       transcript.addAll(
           List.of(direction, "000000 " + HexFormat.ofDelimiter(" ").formatHex(bytes)));
@@ -92,7 +102,7 @@ final class TcpRig implements AutoCloseable {
     layer.use(Map.of(PEER, List.of()));
     layer.start(
         List.of(new TcpAddress(protocol, ours)),
-        bundle -> {
+        (bundle, _) -> {
           received.add(bundle);
           return Optional.of(PEER).filter(_ -> Bundle.begins(bundle));
         });

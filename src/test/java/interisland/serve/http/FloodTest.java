@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Network;
@@ -66,7 +67,7 @@ class FloodTest {
                       .get("/endless", FloodTest::endless)
                       .get("/attend", this::attend)
                       .post("/wait", _ -> ended.join())),
-          HEAP_BYTES);
+          new HeapBudget(HEAP_BYTES));
 
   FloodTest() throws IOException {}
 

@@ -4,6 +4,7 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import java.net.InetAddress;
@@ -34,7 +35,7 @@ class PresenceTest {
     BoundedConnector port =
         new BoundedConnector(
             server,
-            new ConnectionBudget(1 << 20),
+            new ConnectionBudget(HeapBudget.PROCESS, 1 << 20),
             new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS),
             new Http1(new HttpConfiguration()));
     port.setHost(InetAddress.getLoopbackAddress().getHostAddress());
