@@ -18,6 +18,12 @@ public final class Alarms {
    * @param cause what is wrong and what to do
    */
   public record Alarm(String kind, String subject, String cause) {
+    /** Its words may be a stranger's, also where a peer has passed them on. */
+    public Alarm {
+      subject = PlainText.line(subject);
+      cause = PlainText.line(cause);
+    }
+
     public Alarm(AlarmKind kind, String subject, String cause) {
       this(kind.toString(), subject, kind.withRemedy(cause));
     }
@@ -64,7 +70,7 @@ public final class Alarms {
   }
 
   void clear(String kind, String subject) {
-    if (active.remove(kind + " " + subject) != null) {
+    if (active.remove(kind + " " + PlainText.line(subject)) != null) {
       LOG.info("{} {}: cleared", kind, subject);
     }
   }

@@ -16,6 +16,9 @@ public final class Endpoint {
   private static final int DTN = 1;
   private static final int IPN = 2;
 
+  /** A stranger's text may fill a datagram. */
+  private static final int SHOWN_CHARACTERS = 200;
+
   /** {@code dtn:none}. */
   public static final Endpoint NONE = read(new ByteReader(new byte[] {(byte) 0x82, DTN, 0}));
 
@@ -113,7 +116,7 @@ public final class Endpoint {
   @Override
   public String toString() {
     return dtnPart != null
-        ? "dtn:" + dtnPart
+        ? "dtn:" + dtnPart.substring(0, Math.min(dtnPart.length(), SHOWN_CHARACTERS))
         : "ipn:" + Long.toUnsignedString(node) + "." + Long.toUnsignedString(service);
   }
 }

@@ -1,6 +1,7 @@
 package interisland.tools.cli;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.health.PlainText;
 import interisland.base.health.Refusal;
 import interisland.node.convert.LastRelease;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class Main {
     // Text reaches clients and the replicated state, so neither our digits and letter case nor a
     // library's may follow the machine's locale.
     Locale.setDefault(Locale.ROOT);
+    System.setErr(PlainText.lineByLine(System.err));
     StandardOutput out = new StandardOutput();
     System.setOut(new PrintStream(out, true, System.out.charset()));
     int status = run(arguments);
@@ -106,7 +108,7 @@ public final class Main {
           default -> cause.getMessage();
         };
     LoggerFactory.getLogger(Main.class).debug("the command failed", failure);
-    errors.println("interisland: " + message);
+    errors.println(PlainText.lines("interisland: " + message));
     return cause instanceof ConnectException ? UNREACHABLE : FAILED;
   }
 }

@@ -3,6 +3,7 @@ package interisland.tools.cli;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Json;
+import interisland.base.health.PlainText;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,11 +30,11 @@ final class Output {
     requireNonNull(spec)
         .commandLine()
         .getOut()
-        .println(json ? Json.MAPPER.writeValueAsString(value) : text.get());
+        .println(PlainText.lines(json ? Json.MAPPER.writeValueAsString(value) : text.get()));
   }
 
   void note(String text) {
-    requireNonNull(spec).commandLine().getErr().println(text);
+    requireNonNull(spec).commandLine().getErr().println(PlainText.lines(text));
   }
 
   /** A heading, and a row for each item of an array. */

@@ -3,6 +3,7 @@ package interisland.tools.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.Json;
+import interisland.base.health.PlainText;
 import interisland.base.health.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -40,6 +41,9 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Calls the HTTP interface of an island, on the first of its nodes that can answer. It never
@@ -343,9 +347,21 @@ public final class ApiClient {
       throw new IOException("the reply (HTTP " + status + ") is not JSON", e);
     }
     if (failed) {
-      throw new ApiException(server, status, body);
+      throw new ApiException(server, status, plain(body));
     }
-    return new Reply(status, body);
+    return new Reply(status, plain(body));
+  }
+
+  /** Commands print a reply's texts, which may quote anyone. */
+  private static JsonNode plain(JsonNode value) {
+    if (value instanceof ObjectNode object) {
+      object.properties().forEach(field -> field.setValue(plain(field.getValue())));
+    } else if (value instanceof ArrayNode array) {
+      for (int i = 0; i < array.size(); i++) {
+        array.set(i, plain(array.get(i)));
+      }
+    }
+    return value.isString() ? StringNode.valueOf(PlainText.line(value.asString())) : value;
   }
 
   private static ConnectException unreachable(List<String> causes) {
