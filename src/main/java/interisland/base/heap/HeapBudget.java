@@ -74,7 +74,7 @@ public final class HeapBudget {
 
     /** Whether accounts grow faster than evicted ones let go, so that evicting makes no room. */
     boolean isOverrun() {
-      return isOver() && leaving > limit / 2;
+      return isOver() && leaving > limit / 4;
     }
   }
 

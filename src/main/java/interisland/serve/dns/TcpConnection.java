@@ -154,6 +154,7 @@ final class TcpConnection implements SignedRequests.Replies {
     } catch (IOException | CancelledKeyException gone) {
       closeChannel();
       requests.discard();
+      account.close();
     }
   }
 
@@ -342,7 +343,10 @@ final class TcpConnection implements SignedRequests.Replies {
       atFence.clear();
       deferred.clear();
     }
-    account.close();
+    // An evicted account counts until the worker has let go of its buffers.
+    if (account.isOpen()) {
+      account.close();
+    }
     listener.forget(this);
     lost.forEach(reply -> reply.sent().completeExceptionally(gone()));
   }

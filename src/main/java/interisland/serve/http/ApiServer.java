@@ -54,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final int BACKLOG = 4096;
   private static final int POOLED_BYTES = 2 << 20;
+  static final int POOLED_OF_A_SIZE = 64;
 
   /** What an HTTP/2 client may send before a call reads it. */
   private static final int WINDOW_BYTES = 128 << 10;
@@ -95,9 +96,7 @@ public final class ApiServer implements AutoCloseable {
     threads.setName("http");
     threads.setReservedThreads(0);
     threads.setVirtualThreadsExecutor(CallThreads::startVirtual);
-    server =
-        new Server(
-            threads, null, new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
+    server = new Server(threads, null, buffers());
     connector =
         new BoundedConnector(
             server,
@@ -120,6 +119,11 @@ public final class ApiServer implements AutoCloseable {
         });
     connector.open(socket);
     LifeCycle.start(server);
+  }
+
+  /** Jetty overshoots a limit in bytes, for good, whenever threads give buffers back together. */
+  static ArrayByteBufferPool buffers() {
+    return new ArrayByteBufferPool(0, -1, -1, POOLED_OF_A_SIZE, POOLED_BYTES, POOLED_BYTES);
   }
 
   /** Opens the port. Its clients wait in the backlog until a server takes it. */

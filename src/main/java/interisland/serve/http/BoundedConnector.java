@@ -50,6 +50,7 @@ final class BoundedConnector extends ServerConnector {
   protected void onEndPointOpened(EndPoint socket) {
     super.onEndPointOpened(socket);
     count((MeteredEndPoint) socket, 0);
+    ((MeteredEndPoint) socket).charge();
   }
 
   @Override
@@ -57,7 +58,6 @@ final class BoundedConnector extends ServerConnector {
     synchronized (idle) {
       idle.values().forEach(sockets -> sockets.remove(socket));
     }
-    ((MeteredEndPoint) socket).account.close();
     super.onEndPointClosed(socket);
   }
 

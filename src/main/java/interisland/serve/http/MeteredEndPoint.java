@@ -20,6 +20,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection that, before each read, is charged for what Jetty holds on its behalf: all that the
@@ -42,6 +43,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   /** What {@link #hasInputEnded} has read and Jetty has not. It guards itself and the reading. */
   private final ByteBuffer ahead = BufferUtil.allocate(AHEAD_BYTES);
 
+  private final SelectionKey key;
   private volatile boolean hadItsTurn;
 
   // The lock guards these.
@@ -69,6 +71,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
       ConnectionBudget budget,
       Access access) {
     super(channel, selector, key, scheduler);
+    this.key = key;
     InetAddress client = channel.socket().getInetAddress();
     account = budget.open(client, Standing.of(client, access), this::close);
   }
@@ -182,6 +185,14 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
       }
     }
     return done;
+  }
+
+  /** The selector keeps a key to the end of its turn, in which thousands may come and go. */
+  @Override
+  public void onClose(@Nullable Throwable cause) {
+    key.attach(null);
+    account.close();
+    super.onClose(cause);
   }
 
   /** Brings the account up to date, which may close this or another connection. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.Request;
@@ -73,6 +74,17 @@ class PresenceTest {
     new Presence(request).look();
     assertThat(socket.getIdleFor())
         .isLessThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - before));
+  }
+
+  @Test
+  void theSelectorsKeyDoesNotKeepAClosedConnection() throws Exception {
+    send("/");
+    MeteredEndPoint socket = MeteredEndPoint.of(calls.take().request());
+    var selector = server.getContainedBeans(ManagedSelector.class).iterator().next().getSelector();
+    var key = socket.getChannel().keyFor(selector);
+    assertThat(key.attachment()).isSameAs(socket);
+    socket.close();
+    assertThat(key.attachment()).isNull();
   }
 
   @Test
