@@ -18,8 +18,11 @@ import org.xbill.DNS.Type;
 public final class Signing {
   private static final AtomicLong VERSIONS = new AtomicLong();
 
-  /** The most that RFC 5155 (10.3) allows with any key. More would hold up other lookups. */
+  /** The most that RFC 5155 (10.3) allows with any key. */
   private static final int MAX_ITERATIONS = 2500;
+
+  /** Some microseconds of SHA-1. */
+  private static final int CHEAP_BLOCKS = 32;
 
   /** How a zone's NSEC3 chain hashes names, with SHA-1. */
   public record Hashing(int iterations, byte[] salt) {}
@@ -111,6 +114,13 @@ public final class Signing {
   /** Null if the zone denies names by NSEC. */
   public @Nullable Hashing hashing() {
     return hashing;
+  }
+
+  /** Whether hashing one name takes far longer than a lookup otherwise does. */
+  public boolean isCostly() {
+    // Each round hashes the last digest, the salt and 9 bytes of padding, in blocks of 64.
+    return hashing != null
+        && (hashing.iterations + 1) * Math.ceilDiv(20 + hashing.salt.length + 9, 64) > CHEAP_BLOCKS;
   }
 
   public Name apex() {

@@ -29,7 +29,10 @@ public final class Counters {
     ERROR,
     /** An update, transfer or NOTIFY. */
     EXCHANGE,
-    /** Dropped unread, as it had waited too long in an overloaded worker's socket. */
+    /**
+     * Dropped unread, as it had waited too long in an overloaded worker's socket, or turned away by
+     * {@link CostlyLookups}.
+     */
     SHED,
     IGNORED,
     /** A batch of UDP queries, which shared their rounds of the fence. */

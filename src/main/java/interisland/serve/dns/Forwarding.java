@@ -26,6 +26,7 @@ final class Forwarding {
   private final Loop loop;
   private final MissionClock clock;
   private final Misses misses;
+  private final CostlyLookups costly;
   private final Counters counters;
 
   // The fence's loop owns these.
@@ -37,12 +38,14 @@ final class Forwarding {
       Loop loop,
       MissionClock clock,
       Misses misses,
+      CostlyLookups costly,
       Counters counters,
       QueryProcessor respondent) {
     this.fence = fence;
     this.loop = loop;
     this.clock = clock;
     this.misses = misses;
+    this.costly = costly;
     this.counters = counters;
     this.respondent = respondent;
     fence.answerPassed(this::answerForPeer);
@@ -99,10 +102,15 @@ final class Forwarding {
     byte[] bytes = passed.bytes();
     int start = 2 + bytes[1];
     query.parse(bytes, start, bytes.length - start, bytes[0] == 1);
-    CompletableFuture<byte[]> later =
-        respondent.respond(query, view, clock.now())
-            ? null
-            : misses.answer(query, address(Arrays.copyOfRange(bytes, 2, start)), respondent);
+    long now = clock.now();
+    CompletableFuture<byte[]> later = null;
+    if (!respondent.respond(query, view, now)) {
+      InetAddress client = address(Arrays.copyOfRange(bytes, 2, start));
+      later =
+          respondent.wasCostly()
+              ? costly.answer(query, view, now, client, respondent)
+              : misses.answer(query, client, respondent);
+    }
     if (later == null) {
       passed.reply().accept(respondent.take());
     } else {

@@ -22,6 +22,7 @@ final class QueryProcessor {
   /** The commonest event is added up here, and handed over once a batch. */
   private int answered;
 
+  private Responder.Outcome outcome = Responder.Outcome.ANSWERED;
   private final int[] rcodes = new int[Counters.RCODES];
 
   QueryProcessor(Responder responder, Counters counters) {
@@ -30,23 +31,43 @@ final class QueryProcessor {
   }
 
   /**
-   * Writes the reply to a query, unless it is a miss.
+   * Writes the reply to a query, unless it is a miss or costly.
    *
    * @param view null if the fence refused the read
    * @return whether it wrote one
    */
   boolean respond(Query query, @Nullable View view, long now) {
+    return write(query, view, now, true);
+  }
+
+  /** Writes the reply that {@link #respond} found costly with the same arguments. */
+  void respondAtAnyCost(Query query, View view, long now) {
+    if (!write(query, view, now, false)) {
+      failed(query, new IllegalStateException("a costly lookup became a miss"));
+    }
+  }
+
+  /** Whether the last query got no reply because of its cost, and not as a miss. */
+  boolean wasCostly() {
+    return outcome == Responder.Outcome.COSTLY;
+  }
+
+  private boolean write(Query query, @Nullable View view, long now, boolean quickly) {
     if (view == null) {
       notCurrent(query);
       return true;
     }
     try {
-      switch (responder.respond(view.zones(), query, now)) {
+      outcome =
+          quickly
+              ? responder.respondQuickly(view.zones(), query, now)
+              : responder.respond(view.zones(), query, now);
+      switch (outcome) {
         case ANSWERED -> answered++;
         case STALE -> counters.add(Counters.Event.STALE, 1);
         case REFUSED -> counters.add(Counters.Event.REFUSED, 1);
         case ERROR -> counters.add(Counters.Event.ERROR, 1);
-        case MISS -> {
+        case MISS, COSTLY -> {
           return false;
         }
       }
@@ -54,6 +75,15 @@ final class QueryProcessor {
       failed(query, e);
     }
     return true;
+  }
+
+  void tooCostly(Query query) {
+    counters.add(Counters.Event.SHED, 1);
+    responder.fail(
+        query,
+        Rcode.SERVFAIL,
+        ExtendedErrorCodeOption.OTHER,
+        "too many lookups are waiting for NSEC3 hashes; ask again");
   }
 
   void pending(Query query, TicketIssuer.Pending ticket) {

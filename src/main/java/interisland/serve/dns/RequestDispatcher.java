@@ -1,5 +1,7 @@
 package interisland.serve.dns;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.fence.Fence;
@@ -17,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a DNS message from a client and gives its reply, for every transport. It owns no socket or
- * thread: any thread may call, and replies are written on the fence's loop.
+ * Takes a DNS message from a client and gives its reply, for every transport. It owns no socket.
+ * Any thread may call, and replies are written on the fence's loop.
  */
 public final class RequestDispatcher {
   private static final byte[] NO_REPLY = {};
@@ -27,6 +29,7 @@ public final class RequestDispatcher {
   final Access access;
   final MissionClock clock;
   final Misses misses;
+  final CostlyLookups costly;
   final Forwarding forwarding;
   private final Loop loop;
   private final SignedRequests exchange;
@@ -58,7 +61,8 @@ public final class RequestDispatcher {
             clock,
             loop,
             newRespondent());
-    this.forwarding = new Forwarding(fence, loop, clock, misses, counters, respondent);
+    this.costly = new CostlyLookups(CostlyLookups.ownThread(loop), newRespondent());
+    this.forwarding = new Forwarding(fence, loop, clock, misses, costly, counters, respondent);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // it only counts
@@ -133,7 +137,11 @@ public final class RequestDispatcher {
   /** Answers from a view, or refuses if there is none, with the calling thread's respondent. */
   CompletableFuture<byte[]> respond(
       Query query, InetAddress client, @Nullable View view, QueryProcessor caller) {
-    if (!caller.respond(query, view, clock.now())) {
+    long now = clock.now();
+    if (!caller.respond(query, view, now)) {
+      if (caller.wasCostly()) {
+        return costly.answer(query, requireNonNull(view), now, client, caller);
+      }
       CompletableFuture<byte[]> reply = misses.answer(query, client, caller);
       if (reply != null) {
         return reply;

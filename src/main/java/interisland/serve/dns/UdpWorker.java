@@ -1,5 +1,7 @@
 package interisland.serve.dns;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.udp.Affinity;
 import interisland.base.udp.DatagramBatch;
 import interisland.base.udp.Intake;
@@ -210,6 +212,13 @@ final class UdpWorker {
     for (int i = 0; i < lookups; i++) {
       if (respondent.respond(queries[i], view, now)) {
         reply(batch, slots[i]);
+      } else if (respondent.wasCostly()) {
+        UdpReplies replies = new UdpReplies(socket, batch.envelope(slots[i]));
+        var _ =
+            answerer
+                .costly
+                .answer(queries[i], requireNonNull(view), now, replies.client(), respondent)
+                .thenCompose(replies::send);
       } else {
         miss(batch, slots[i], queries[i]);
       }

@@ -56,7 +56,7 @@ final class ProofPrefetcher {
       return false;
     }
     Signing signing = zone.signing();
-    if (signing == null) {
+    if (signing == null || signing.isCostly()) {
       return false;
     }
     int from = nameToProve(query, zone, signing.hashing() != null);

@@ -202,6 +202,12 @@ final class Proofs {
     return at;
   }
 
+  /** A partial replica's proofs came with its verdicts, and need no hashing. */
+  static boolean isCostly(ChainStep step) {
+    Zone zone = requireNonNull(step.zone);
+    return zone.whole() && requireNonNull(zone.signing()).isCostly();
+  }
+
   private static boolean isHashed(ChainStep step) {
     return requireNonNull(requireNonNull(step.zone).signing()).hashing() != null;
   }

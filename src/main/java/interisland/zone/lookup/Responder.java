@@ -18,13 +18,15 @@ import org.xbill.DNS.Type;
  * is made, and an ordinary one allocates nothing.
  */
 public final class Responder {
-  /** What came of a query. All but a miss have a reply. */
+  /** What came of a query. All but a miss and a costly one have a reply. */
   public enum Outcome {
     ANSWERED,
     /** Answered from a zone that is past its staleness bound. */
     STALE,
     /** A name of the chain is not held: reply with {@link #pending} or {@link #fail}. */
     MISS,
+    /** The reply's proofs would hold up this thread. Only {@link #respondQuickly} gives this. */
+    COSTLY,
     /** The name is in no island's zones. */
     REFUSED,
     /** The query is malformed or asks for what is not supported. */
@@ -82,6 +84,15 @@ public final class Responder {
   }
 
   public Outcome respond(Zones zones, Query query, long now) {
+    return answer(zones, query, now, false);
+  }
+
+  /** As {@link #respond}, for a thread that other lookups wait for. */
+  public Outcome respondQuickly(Zones zones, Query query, long now) {
+    return answer(zones, query, now, true);
+  }
+
+  private Outcome answer(Zones zones, Query query, long now, boolean quickly) {
     Zone around = query.zone;
     query.zone = null;
     if (query.fault != Rcode.NOERROR) {
@@ -123,7 +134,7 @@ public final class Responder {
         fail(query, Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, Overrides.WAITING);
         return Outcome.ERROR;
       }
-      return reply(query, status);
+      return quickly && walk.hasCostlyProof() ? Outcome.COSTLY : reply(query, status);
     } finally {
       walk.release();
     }

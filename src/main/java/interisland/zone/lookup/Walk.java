@@ -274,6 +274,18 @@ final class Walk {
     }
   }
 
+  /** Whether the proofs may need a name to be hashed in a zone where that is costly. */
+  boolean hasCostlyProof() {
+    for (int i = 0; proving && i < count; i++) {
+      ChainStep link = links[i];
+      boolean denies = i == count - 1 && (isNegative() || status == Status.REFERRAL);
+      if (link.isSigned() && Proofs.isCostly(link) && (denies || link.node.isWildcard())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Gives the DS set of a referral, and the proof of all that the chain found absent. */
   private void emitProofs(RecordSink sink) {
     Proofs proofs = startProofs();

@@ -24,12 +24,16 @@ public enum MockSigner {
   OPT_OUT;
 
   public Set<Rr> sign(Name apex, List<Rr> records, int serial) {
+    return sign(apex, records, serial, this == OPT_OUT ? 1 : 0);
+  }
+
+  public Set<Rr> sign(Name apex, List<Rr> records, int serial, int iterations) {
     Set<Rr> added = new TreeSet<>();
     if (this == UNSIGNED) {
       return added;
     }
     added.add(signature(apex, "SOA", serial));
-    TreeSet<Name> chain = new TreeSet<>(Set.of(link(apex, apex)));
+    TreeSet<Name> chain = new TreeSet<>(Set.of(link(apex, apex, iterations)));
     for (Rr record : records) {
       if (record.type() != Type.NS) {
         added.add(signature(record.owner(), Rdata.typeName(record.type()), 0));
@@ -38,11 +42,11 @@ public enum MockSigner {
         chain.add(record.owner());
       } else if (this == NSEC3 || record.type() != Type.NS) {
         for (Name name = record.owner(); !name.equals(apex); name = name.parent()) {
-          chain.add(link(apex, name));
+          chain.add(link(apex, name, iterations));
         }
       }
     }
-    String hashing = "1 0 %d -".formatted(iterations());
+    String hashing = "1 0 %d -".formatted(iterations);
     if (this != NSEC) {
       added.add(RecordText.parse(apex + " 0 NSEC3PARAM " + hashing));
     }
@@ -57,17 +61,13 @@ public enum MockSigner {
     return added;
   }
 
-  private int iterations() {
-    return this == OPT_OUT ? 1 : 0;
-  }
-
-  private Name link(Name apex, Name name) {
+  private Name link(Name apex, Name name, int iterations) {
     if (this == NSEC) {
       return name;
     }
     try {
       byte[] hash =
-          new NSEC3PARAMRecord(apex.toDnsjava(), DClass.IN, 0, 1, 0, iterations(), null)
+          new NSEC3PARAMRecord(apex.toDnsjava(), DClass.IN, 0, 1, 0, iterations, null)
               .hashName(name.toDnsjava());
       return Name.of(
           new base32(base32.Alphabet.BASE32HEX, false, true).toString(hash) + "." + apex);
