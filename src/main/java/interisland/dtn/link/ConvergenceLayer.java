@@ -4,6 +4,7 @@ import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -89,6 +90,9 @@ public interface ConvergenceLayer {
 
   /** Takes the maker of the bundles that show a party who has dialled it. Any thread may call. */
   default void greetWith(Function<String, List<byte[]>> bundles) {}
+
+  /** Takes the maker of the bundles that carry a challenge to a party. Any thread may call. */
+  default void challengeWith(BiFunction<String, Challenge, List<byte[]>> bundles) {}
 
   /** Whether a datagram is spare repair, for those who count a link's bytes. */
   static boolean isSpare(byte[] datagram) {

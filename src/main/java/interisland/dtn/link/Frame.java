@@ -125,6 +125,9 @@ sealed interface Frame {
   /** Asks for the {@link News} again. */
   record Query() implements Frame {}
 
+  /** For the connection by which it comes. */
+  record Check(Challenge challenge) implements Frame {}
+
   /** Whether an agent should pass it on ahead of bulk. */
   default boolean isUrgent() {
     return switch (this) {
@@ -178,6 +181,7 @@ sealed interface Frame {
       case Count count ->
           write(count.mark(), out.u8(HEAD | 14).u8(1)).varint(count.bytes()).varint(count.at());
       case Query _ -> out.u8(HEAD | 6);
+      case Check(Challenge its) -> out.u8(HEAD | 15).u8(its.isAnswer() ? 1 : 0).u64(its.number());
       case Batch batch -> {
         out.u8(HEAD | 13);
         batch.frames().forEach(each -> out.sized(each.toBytes()));
@@ -248,8 +252,18 @@ sealed interface Frame {
       case 13 -> batch(in);
       case 14 ->
           in.u8() == 0 ? mark(in) : new Count(mark(in), Ranges.number(in), Ranges.number(in));
+      case 15 -> check(in);
       default -> null;
     };
+  }
+
+  /** This is the last kind that a head has room for, so its next byte tells further ones apart. */
+  private static @Nullable Check check(ByteReader in) {
+    if (in.remaining() <= Long.BYTES) {
+      return null;
+    }
+    int kind = in.u8();
+    return kind > 1 ? null : new Check(new Challenge(in.u64(), kind == 1));
   }
 
   private static Batch batch(ByteReader in) {

@@ -133,7 +133,9 @@ public final class Link {
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
-    node.wire().greetWith(this::greeting);
+    node.wire().greetWith(party -> forConnection(party, new Frame.Probe(false)));
+    node.wire()
+        .challengeWith((party, challenge) -> forConnection(party, new Frame.Check(challenge)));
     custody.onReplaced(backlog::withdraw);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
@@ -559,9 +561,9 @@ public final class Link {
     node.wire().send(to, bundle);
   }
 
-  private List<byte[]> greeting(String party) {
+  private List<byte[]> forConnection(String party, Frame frame) {
     return topology.knows(party)
-        ? datagrams(neighbour(party), new Frame.Probe(false), node.clock().now())
+        ? datagrams(neighbour(party), frame, node.clock().now())
         : List.of();
   }
 

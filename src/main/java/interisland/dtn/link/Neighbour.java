@@ -68,6 +68,7 @@ final class Neighbour {
       case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.Mark _ -> {} // only the link knows of fragments, and answers
+      case Frame.Check _ -> {} // its connection's layer answers
       case Frame.Count its -> sender.rate.count(its, timing);
       case Frame.News news -> outages.heard(name, news.outages());
       case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
@@ -84,6 +85,7 @@ final class Neighbour {
   /** How large the datagrams of this frame's bundle may be. */
   int datagramBytes(Frame frame, int bundleBytes, RandomGenerator random) {
     if (frame instanceof Frame.SizeProbe
+        || frame instanceof Frame.Check
         || timing.carrier() != ConvergenceLayer.Carrier.DATAGRAMS) {
       return bundleBytes;
     }

@@ -5,21 +5,22 @@ import interisland.base.health.Alarms;
 import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.Challenge;
 import interisland.dtn.link.ConvergenceLayer;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -29,14 +30,11 @@ import java.util.function.Function;
  *
  * <p>A node keeps a session to every address of a neighbour, so that whichever gateways lead have
  * one. A session that the neighbour has dialled is used for sending only once an authentic bundle
- * of that neighbour has come by it. The link loop owns this layer. See journal/tcp.md.
+ * of that neighbour has come by it. That may be a recording, so until the session has answered a
+ * {@link Challenge}, it gets data only while the others bring nothing. The link loop owns this
+ * layer. See journal/tcp.md.
  */
 public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseable {
-  /** Of the connections that have brought no authentic bundle, only the latest are kept. */
-  static final int MAX_STRANGERS = 256;
-
-  /** A neighbour has few gateways, but a recorded bundle of its can be sent by anyone. */
-  private static final int MAX_SESSIONS_A_PARTY = 16;
 
   /** Bundles that wait for the link loop. The connections then wait too. */
   private static final int MAX_WAITING = 128;
@@ -68,10 +66,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Connections connections;
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final Map<String, Peer> peers = new HashMap<>();
-  private final SequencedSet<Session> strangers = new LinkedHashSet<>();
-
-  /** The accepted sessions that are no strangers, by the party whose bundle they first brought. */
-  private final Map<String, SequencedSet<Session>> callers = new HashMap<>();
+  private final Callers callers;
 
   /** The dialled sessions by which no authentic bundle has come. */
   private final Set<Session> unanswered = new HashSet<>();
@@ -80,6 +75,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Semaphore strangersWaiting = new Semaphore(MAX_STRANGERS_WAITING, true);
   private volatile Receiver link = (_, _) -> Optional.empty();
   private volatile Function<String, List<byte[]>> greeting = _ -> List.of();
+  private volatile BiFunction<String, Challenge, List<byte[]>> challenges = (_, _) -> List.of();
 
   public TcpConvergenceLayer(ConvergenceLayer datagrams, long ownNode, Loop loop, Alarms alarms) {
     this(datagrams, ownNode, loop, alarms, HeapBudget.PROCESS);
@@ -88,6 +84,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   TcpConvergenceLayer(
       ConvergenceLayer datagrams, long ownNode, Loop loop, Alarms alarms, HeapBudget heap) {
     this.budget = new SessionBudget(heap);
+    this.callers = new Callers(budget);
     this.datagrams = datagrams;
     this.loop = loop;
     this.alarms = alarms;
@@ -101,7 +98,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       ServerSocket listener = new ServerSocket();
       listeners.add(listener);
       try {
-        listener.bind(address.socket(), MAX_STRANGERS);
+        listener.bind(address.socket(), Callers.MAX_STRANGERS);
       } catch (IOException e) {
         throw new IOException("cannot listen for bundles on " + address + ": " + e.getMessage(), e);
       }
@@ -131,11 +128,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       listener.close();
     }
     use(Map.of());
-    loop.execute(
-        () -> {
-          strangers.forEach(Session::close);
-          callers.values().forEach(sessions -> sessions.forEach(Session::close));
-        });
+    loop.execute(callers::closeAll);
   }
 
   @Override
@@ -221,6 +214,11 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     greeting = bundles;
   }
 
+  @Override
+  public void challengeWith(BiFunction<String, Challenge, List<byte[]>> bundles) {
+    challenges = bundles;
+  }
+
   private Optional<Session> firstSession(String party) {
     return Optional.ofNullable(peers.get(party))
         .flatMap(peer -> peer.sessions.stream().filter(Session::isOpen).findFirst());
@@ -228,7 +226,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   private Peer dial(String party, List<TcpAddress> addresses) {
     // Sessions from before it was listed are dialled again, and then greet us again.
-    callers.getOrDefault(party, new LinkedHashSet<>()).forEach(Session::close);
+    callers.closeThoseOf(party);
     Peer peer = new Peer(addresses);
     for (TcpAddress address : addresses) {
       peer.diallers.add(
@@ -259,6 +257,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   private void add(String party, Peer peer, Session session) {
     peer.sessions.add(session);
+    putDoubtedLast(peer);
     peer.failures = 0;
     alarms.clear(AlarmKind.CANNOT_SEND, party);
   }
@@ -269,7 +268,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private void greet(String party, Session session, long pauseMs) {
     if (unanswered.contains(session)) {
       greeting.apply(party).forEach(session::send);
-      loop.schedule(pauseMs, () -> greet(party, session, Math.min(LAST_GREETING_MS, 2 * pauseMs)));
+      loop.schedule(pauseMs, () -> greet(party, session, longer(pauseMs)));
     }
   }
 
@@ -282,7 +281,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   private void called(Session session) {
-    keepLatest(strangers, session, MAX_STRANGERS);
+    callers.add(session);
     // An agent sends no greeting, so its first bundle may be as large as any stranger's.
     if (peers.values().stream()
         .flatMap(peer -> peer.addresses.stream())
@@ -293,24 +292,51 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   private void heard(Session session, String source, byte[] bundle) {
     unanswered.remove(session);
-    if (!strangers.remove(session)) {
+    boolean first = callers.heard(session, source);
+    Peer peer = peers.get(source);
+    if (peer == null) {
       return;
     }
-    session.account.moveTo(budget.callers());
-    keepLatest(
-        callers.computeIfAbsent(source, _ -> new LinkedHashSet<>()), session, MAX_SESSIONS_A_PARTY);
-    Peer peer = peers.get(source);
     // An agent brings the bundles of others, and does not claim to be their source.
-    if (peer != null && session.claimsToBe(Bundle.decode(bundle).source().node())) {
+    if (first && session.claimsToBe(Bundle.decode(bundle).source().node())) {
       add(source, peer, session);
+      callers.challenge(session);
+      challenge(source, session, FIRST_GREETING_MS);
+    }
+    if (peer.sessions.contains(session)) {
+      Challenge.in(bundle).ifPresent(challenge -> take(challenge, source, session));
+      if (!callers.doubts(session)) {
+        putDoubtedLast(peer);
+      }
     }
   }
 
-  private static void keepLatest(SequencedSet<Session> sessions, Session newest, int most) {
-    sessions.add(newest);
-    if (sessions.size() > most) {
-      sessions.removeFirst().close();
+  /** The caller may not have our key yet, so a challenge is repeated like a greeting. */
+  private void challenge(String party, Session session, long pauseMs) {
+    callers
+        .challengeOf(session)
+        .ifPresent(
+            open -> {
+              challenges.apply(party, open).forEach(session::send);
+              loop.schedule(pauseMs, () -> challenge(party, session, longer(pauseMs)));
+            });
+  }
+
+  private static long longer(long pauseMs) {
+    return Math.min(LAST_GREETING_MS, 2 * pauseMs);
+  }
+
+  /** Only the end that has dialled answers, or anyone could call to have its own challenge met. */
+  private void take(Challenge challenge, String party, Session session) {
+    if (challenge.isAnswer()) {
+      callers.answered(session, party, challenge);
+    } else if (!callers.contains(session)) {
+      challenges.apply(party, challenge.answer()).forEach(session::send);
     }
+  }
+
+  private void putDoubtedLast(Peer peer) {
+    peer.sessions.sort(Comparator.comparing(callers::doubts));
   }
 
   private final class OntoLoop implements Connections.Events {
@@ -345,10 +371,12 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     public void ended(Session session) {
       inTurn(
           () -> {
-            if (!strangers.remove(session)) {
-              unanswered.remove(session);
-              callers.values().forEach(sessions -> sessions.remove(session));
-              peers.values().forEach(peer -> peer.sessions.remove(session));
+            unanswered.remove(session);
+            callers.remove(session);
+            for (Peer peer : peers.values()) {
+              if (peer.sessions.remove(session)) {
+                putDoubtedLast(peer);
+              }
             }
           });
     }

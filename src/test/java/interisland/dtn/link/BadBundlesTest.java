@@ -85,6 +85,18 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
   }
 
   @Test
+  void aChallengeCrossesUnderItsTag() {
+    Topology earth = topology("earth", "old");
+    Challenge sent = new Challenge(-7, true);
+    byte[] bundle =
+        new BundleFraming(alarms, new SplittableRandom(1), _ -> {})
+            .wrap(earth, earth.keyring(), "mars", new Frame.Check(sent), NOW);
+    assertThat(link.receive(bundle)).contains("earth");
+    assertThat(Challenge.in(bundle)).contains(sent);
+    assertThat(Challenge.in(probe(NOW))).isEmpty();
+  }
+
+  @Test
   void everyBitOfAPayloadIsChecked() {
     byte[] sound = probe(NOW);
     int end = sound.length - 1;

@@ -110,6 +110,7 @@ class CodeTest {
               Frame.Batch _,
               Frame.SizeProbe _,
               Frame.SizeAnswer _,
+              Frame.Check _,
               Frame.Mark _,
               Frame.Count _ ->
               inbound.report(0, false);

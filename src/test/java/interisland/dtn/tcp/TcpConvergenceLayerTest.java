@@ -9,11 +9,15 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
+import interisland.base.codec.ByteWriter;
 import interisland.base.heap.HeapBudget;
+import interisland.dtn.bundle.Bundle;
+import interisland.dtn.bundle.Endpoint;
+import interisland.dtn.link.Challenge;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpRig.End;
+import interisland.federation.trust.Keyring;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -23,6 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +93,6 @@ class TcpConvergenceLayerTest {
   }
 
   @Test
-  @KnownBug("recorded-bundle-takes-a-session")
   void aCallerThatRepeatsAnOldBundleDoesNotComeBeforeTheListedAddress() throws Exception {
     End earlier = dialled(IONS_INIT);
     byte[] old = bundle(2, 1);
@@ -102,7 +108,61 @@ class TcpConvergenceLayerTest {
     var atCaller = caller.socket.getInputStream();
     var atListed = listed.socket.getInputStream();
     eventually(() -> assertThat(atCaller.available() + atListed.available()).isPositive());
-    assertThat(atCaller.available()).as("recorded-bundle-takes-a-session").isZero();
+    assertThat(atCaller.available()).isZero();
+  }
+
+  @Test
+  void recordingsNeitherDisplaceACallerThatHasMetItsChallengeNorTakeItsData() throws Exception {
+    BlockingQueue<Challenge> made = new LinkedBlockingQueue<>();
+    rig.layer.challengeWith(
+        (_, challenge) -> {
+          made.add(challenge);
+          return List.of();
+        });
+    bring(accepted(), bundle(2, 1));
+    made.clear();
+    End real = bring(accepted(), bundle(2, 1));
+    byte[] answer = carrying(made.remove().answer());
+    bring(real, answer);
+    for (int i = 0; i < 40; i++) {
+      bring(bring(accepted(), bundle(2, 1)), answer);
+    }
+    rig.send(bundle(4, 1));
+    real.hear(segment(3, 0, "", hex(bundle(4, 1))));
+
+    rig.loop.execute(() -> rig.layer.silent(TcpRig.PEER));
+    bring(real, bundle(2, 2));
+    rig.send(bundle(4, 2));
+    real.hear(segment(3, 1, "", hex(bundle(4, 2))));
+  }
+
+  @Test
+  void aChallengeIsAnsweredOnlyByTheEndThatHasDialled() throws Exception {
+    List<Challenge> answers = new CopyOnWriteArrayList<>();
+    rig.layer.challengeWith(
+        (_, challenge) -> {
+          answers.add(challenge);
+          return List.of();
+        });
+    bring(dialled(IONS_INIT), carrying(new Challenge(7, false)));
+    bring(accepted(), carrying(new Challenge(8, false)));
+    assertThat(answers).filteredOn(Challenge::isAnswer).containsExactly(new Challenge(7, true));
+  }
+
+  /** Returns once the layer has dealt with the bundle. */
+  private End bring(End peer, byte[] bundle) throws Exception {
+    peer.say(segment(3, 0, "", hex(bundle))).hear(ack(3, 0, bundle.length));
+    assertThat(rig.received()).isEqualTo(bundle);
+    var _ = rig.carrier();
+    return peer;
+  }
+
+  private static byte[] carrying(Challenge challenge) {
+    ByteWriter frame = new ByteWriter().u8(0x2f);
+    frame.u8(challenge.isAnswer() ? 1 : 0).u64(challenge.number()).raw(new byte[Keyring.MAC_BYTES]);
+    return Bundle.of(
+            Endpoint.ipn(2, 1), Endpoint.ipn(4, 1), 1_800_000_000_000L, 0, 1000, frame.toBytes())
+        .encode();
   }
 
   @Test
@@ -153,7 +213,7 @@ class TcpConvergenceLayerTest {
     accepted().say(segment(3, 0, "", hex(bundle(2, 1))));
     rig.await(Carrier.CONNECTED);
     End first = rig.dial();
-    for (int i = 0; i < TcpConvergenceLayer.MAX_STRANGERS; i++) {
+    for (int i = 0; i < Callers.MAX_STRANGERS; i++) {
       rig.dial();
     }
     first.isClosed();

@@ -1,0 +1,112 @@
+package interisland.dtn.tcp;
+
+import interisland.dtn.link.Challenge;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The sessions that others have dialled, and how far each is believed. Only the latest of each kind
+ * are kept, so none displaces one that has shown more. The link loop owns it.
+ */
+final class Callers {
+  /** Those that have brought no authentic bundle. */
+  static final int MAX_STRANGERS = 256;
+
+  /** A neighbour has few gateways, but a recorded bundle of its can be sent by anyone. */
+  private static final int MAX_OF_A_PARTY = 16;
+
+  /**
+   * @param party whose bundle a session first brought
+   * @param proven whether it has answered its challenge as that party
+   */
+  private record Kind(String party, boolean proven) {}
+
+  private static final Kind STRANGER = new Kind("", false);
+
+  private final SessionBudget budget;
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Session, Kind> kinds = new LinkedHashMap<>();
+  private final Map<Session, Challenge> challenges = new HashMap<>();
+
+  Callers(SessionBudget budget) {
+    this.budget = budget;
+  }
+
+  void add(Session stranger) {
+    place(stranger, STRANGER, MAX_STRANGERS);
+  }
+
+  /** Notes an authentic bundle, and says whether it is a caller's first. */
+  boolean heard(Session session, String party) {
+    if (!STRANGER.equals(kinds.get(session))) {
+      return false;
+    }
+    session.account.moveTo(budget.callers());
+    place(session, new Kind(party, false), MAX_OF_A_PARTY);
+    return true;
+  }
+
+  void challenge(Session session) {
+    challenges.put(session, new Challenge(random.nextLong(), false));
+  }
+
+  /** What a session has yet to answer. */
+  Optional<Challenge> challengeOf(Session session) {
+    return Optional.ofNullable(challenges.get(session));
+  }
+
+  /** Takes an authentic answer, which may be a recording. */
+  void answered(Session session, String party, Challenge answer) {
+    if (new Kind(party, false).equals(kinds.get(session))
+        && challenges.remove(session, new Challenge(answer.number(), false))) {
+      session.account.moveTo(budget.neighbours());
+      place(session, new Kind(party, true), MAX_OF_A_PARTY);
+    }
+  }
+
+  boolean contains(Session session) {
+    return kinds.containsKey(session);
+  }
+
+  /** Whether the session may be anyone's. One that we have dialled is not. */
+  boolean doubts(Session session) {
+    Kind kind = kinds.get(session);
+    return kind != null && !kind.proven;
+  }
+
+  void remove(Session ended) {
+    kinds.remove(ended);
+    challenges.remove(ended);
+  }
+
+  void closeThoseOf(String party) {
+    those(kind -> kind.party.equals(party)).forEach(Session::close);
+  }
+
+  void closeAll() {
+    kinds.keySet().forEach(Session::close);
+  }
+
+  private void place(Session session, Kind kind, int most) {
+    kinds.remove(session);
+    kinds.put(session, kind);
+    List<Session> alike = those(kind::equals);
+    if (alike.size() > most) {
+      alike.getFirst().close();
+    }
+  }
+
+  /** The open sessions of some kinds, oldest first. */
+  private List<Session> those(Predicate<Kind> wanted) {
+    return kinds.entrySet().stream()
+        .filter(each -> wanted.test(each.getValue()))
+        .map(Map.Entry::getKey)
+        .filter(Session::isOpen)
+        .toList();
+  }
+}
