@@ -90,11 +90,22 @@ class ReplayTest {
   }
 
   @Test
-  @KnownBug("replay-at-an-island-formed-again")
   void norDoesOneThatIsFormedAgainAsIfItWereNew() {
     formAgain(0);
     replay();
-    assertThat(fragmentsRead()).as("replay-at-an-island-formed-again").isZero();
+    assertThat(fragmentsRead()).isZero();
+
+    world.space.cutOff("mars", false);
+    world.run(120_000);
+    assertThat(fragmentsRead()).isPositive();
+  }
+
+  @Test
+  @KnownBug("replay-at-an-island-formed-in-the-past")
+  void norDoesItIfItsClockWasSetBackPastItsFirstLife() {
+    formAgain(0, gateway("earth").island().state().epoch() - 1);
+    replay();
+    assertThat(fragmentsRead()).as("replay-at-an-island-formed-in-the-past").isZero();
   }
 
   @Test
@@ -138,6 +149,10 @@ class ReplayTest {
   }
 
   private void formAgain(int leap) {
+    formAgain(leap, world.now());
+  }
+
+  private void formAgain(int leap, long epoch) {
     cutOffMars();
     Site site = world.site("earth");
     Machine earth = first(world, "earth");
@@ -147,7 +162,7 @@ class ReplayTest {
     site.found(
         new Genesis(
             "earth",
-            world.now(),
+            epoch,
             old.voters(),
             old.federation(),
             old.keys(),

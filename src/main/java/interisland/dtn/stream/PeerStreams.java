@@ -87,6 +87,13 @@ final class PeerStreams {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean restoredSince;
 
+  /**
+   * Whether it has sent what may be meant for an earlier life of ours. All of its fragments that
+   * name no epoch are then refused, since only that makes it send them again at once.
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean wroteBeforeOurEpoch;
+
   /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
 
@@ -126,7 +133,7 @@ final class PeerStreams {
 
   /**
    * Whether the other island has answered, but kept none of the fragments that named no epoch. An
-   * island that has had an earlier life does that.
+   * island that may have had an earlier life does that.
    */
   boolean refusedUnnamed() {
     return acks > 0

@@ -65,6 +65,13 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
   record Ack(boolean renewed, List<byte[]> channels, List<Long> settled, long pulse)
       implements Body {}
 
+  /**
+   * By the sender's clock, it was not written before this. An epoch is the time of its beginning.
+   */
+  long earliestTime() {
+    return Math.max(epoch, time);
+  }
+
   StreamFrame with(Body other) {
     return new StreamFrame(epoch, theirEpoch, time, other);
   }

@@ -38,9 +38,10 @@ import org.slf4j.LoggerFactory;
  * inbox until its message is whole and next in order. The state loop owns it.
  *
  * <p>Streams belong to a pair of epochs. Before an island has heard the other's it names none, and
- * such fragments stay valid, so first contact needs no round trip. Only an island that has had an
- * earlier life refuses them, as it may have read them then. On meeting a later epoch an island
- * starts its streams again, marked as renewed, and those replace any unmarked ones at the receiver.
+ * such fragments stay valid, so first contact needs no round trip. An island refuses them if it has
+ * had an earlier life, as it may have read them then. It may not know that it has, so it also does
+ * if one was written before its own epoch began. On meeting a later epoch an island starts its
+ * streams again, marked as renewed, and those replace any unmarked ones at the receiver.
  */
 final class StreamState {
   static final List<Transport.Channel> CHANNELS = List.of(Transport.Channel.values());
@@ -335,6 +336,8 @@ final class StreamState {
     if (them.owesRestart) {
       announceRestart(them);
     }
+    them.wroteBeforeOurEpoch |=
+        streamFrame.theirEpoch() == 0 && streamFrame.earliestTime() < replica.epoch();
     if (streamFrame.theirEpoch() == 0 && correspondents.mayHaveForgotten(them)) {
       // The frame may be a replay. If not, it comes again once an acknowledgement has named our
       // epoch.

@@ -98,7 +98,9 @@ final class StreamTable {
 
   /** Whether we may have read messages of theirs, and have forgotten which. */
   boolean mayHaveForgotten(PeerStreams them) {
-    return them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null;
+    return them.startedOverAt != 0
+        || them.wroteBeforeOurEpoch
+        || replica.store().get(RAN_BEFORE) != null;
   }
 
   boolean needsAck(PeerStreams them) {
