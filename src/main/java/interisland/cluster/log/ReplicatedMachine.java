@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
-  /** The one format of commands, peer messages and checkpoints that this version knows. */
-  int NEWEST_FORMAT = 5;
+  /** The one format whose log this version applies, and whose checkpoints it writes. */
+  int NEWEST_FORMAT = 6;
+
+  /** The earliest format whose checkpoints it reads, as in a backup. */
+  int OLDEST_FORMAT = 5;
 
   /** A checkpoint's state outside the store. Nothing reads it until it is adopted. */
   interface Draft {
@@ -32,6 +35,9 @@ public interface ReplicatedMachine {
 
   /** Applies a new leader's first entry. */
   default void interrupted() {}
+
+  /** The state now belongs to a later format, which the checkpoint that follows must say. */
+  default void switchTo(int format) {}
 
   /** Follows the commands of each log entry, and is called for entries that have none. */
   void applied(long position, List<Member> voters);

@@ -3,7 +3,7 @@ package interisland.tools.cli;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.PlainText;
 import interisland.base.health.Refusal;
-import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -13,6 +13,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,7 @@ public final class Main {
   static final int UNREACHABLE = 4;
   static final int TROUBLE = 5;
 
-  /** No exit status: the data or the island is of version 0.4, whose program takes the command. */
-  static final int HAND_OVER = -1;
+  private static final List<Launcher> PROGRAMS = List.of(Launcher.values());
 
   private Main() {}
 
@@ -38,17 +38,22 @@ public final class Main {
     StandardOutput out = new StandardOutput();
     System.setOut(new PrintStream(out, true, System.out.charset()));
     int status = run(arguments);
-    if (status == HAND_OVER) {
-      status = handOver(arguments);
+    if (status < 0) {
+      status = handOver(PROGRAMS.get(~status), arguments);
     }
     System.exit(out.failure().map(Main::outputLost).orElse(status));
   }
 
-  private static int handOver(String[] arguments) {
+  /** In place of an exit status: the data or the island is an earlier program's, which goes on. */
+  static int handOverTo(Launcher program) {
+    return ~PROGRAMS.indexOf(program);
+  }
+
+  private static int handOver(Launcher program, String[] arguments) {
     try {
-      LastRelease.handOver(arguments);
+      program.handOver(arguments);
     } catch (IOException e) {
-      System.err.println("interisland: cannot run the last 0.4: " + e.getMessage());
+      System.err.println("interisland: cannot run the earlier version: " + e.getMessage());
     }
     return FAILED;
   }
