@@ -1,0 +1,23 @@
+# An island that was formed again read a replay
+
+Known bug KS3, with no script. It was left over from [the same fault after a restore](replay_after_restore_publishes_hidden_zone.md).
+
+**How it showed.** An island was wrongly formed again with `--new`, and given a neighbour's first datagrams once more. It read them.
+
+**Cause.** Those messages name no epoch of the receiver's, and only an island that knew of an earlier life refused them.
+
+**Fix.** A stream frame has its sender's epoch, and for subscriptions and requests the time of writing. If the later of those is before the receiver's own epoch, the frame is older than the island.
+The island then treats that sender as a restored one would: it reads only what names its epoch. No message changes.
+All of that sender's unnamed frames are refused, the newer too, because a sender repeats them at once only if none was kept.
+
+| other options | |
+|---|---|
+| refuse such frames everywhere | It needs no clock, but puts a round trip before every first miss between two islands. |
+| refuse them after `form --new` | The gateways of one island may be formed with and without that option, and must start from equal states. |
+
+**Test.** `ReplayTest.norDoesOneThatIsFormedAgainAsIfItWereNew`, which was expected to fail. It now also checks that the real neighbour is read afterwards.
+
+**Cost.** An island that writes to another before that one is formed needs one more round trip for its first contact.
+
+**What remains.** If the island is also formed under a clock that is set back to before the messages were written, it still reads them (`replay-at-an-island-formed-in-the-past`, in `ReplayTest`).
+Nothing on its disk or in the frames then differs from its first life.
