@@ -21,7 +21,7 @@ An eviction frees nothing until the owner's thread has run. So evicted bytes cou
 ## What each port held
 
 Each port got unfinished input from up to 122 addresses, half of them in the lookup networks: up to 4,000 connections, or 5,600 datagrams. The figures are the live heap in MiB on a machine of 256 MiB, from one run.
-An idle gateway has 13, and an idle relay 6. "Not run" cases were not repeated after the last changes.
+An idle gateway has 13, and an idle relay 6.
 
 | port | with the charges alone | at the end |
 |---|---|---|

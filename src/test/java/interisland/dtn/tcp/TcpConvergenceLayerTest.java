@@ -120,9 +120,8 @@ class TcpConvergenceLayerTest {
           return List.of();
         });
     bring(accepted(), bundle(2, 1));
-    made.clear();
     End real = bring(accepted(), bundle(2, 1));
-    byte[] answer = carrying(made.remove().answer());
+    byte[] answer = carrying(made.stream().distinct().toList().getLast().answer());
     bring(real, answer);
     for (int i = 0; i < 40; i++) {
       bring(bring(accepted(), bundle(2, 1)), answer);

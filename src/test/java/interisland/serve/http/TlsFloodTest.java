@@ -41,6 +41,7 @@ class TlsFloodTest {
   void eachCountsAsAtLeastItsBuffers(int sent, int heldKib) throws IOException {
     ByteWriter hello = new ByteWriter().u8(22).u16(0x0301).u16(16_000).u32(1 << 24 | 32_000);
     hello.raw(new byte[15_996]).u8(22).u16(0x0301).u16(16_000).raw(new byte[16_000]);
+    long began = System.nanoTime();
     List<Socket> sockets = new ArrayList<>();
     try (ApiServer server =
         new ApiServer(
@@ -58,6 +59,9 @@ class TlsFloodTest {
               assertThat(sockets)
                   .filteredOn(Sockets::staysOpen)
                   .hasSizeBetween(1, SHARE_KIB / heldKib));
+      assertThat(System.nanoTime() - began)
+          .as("before silence closes any")
+          .isLessThan(Call.SILENCE.toNanos());
     } finally {
       for (Socket socket : sockets) {
         socket.close();
