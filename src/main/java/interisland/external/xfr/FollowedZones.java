@@ -42,6 +42,7 @@ final class FollowedZones {
   private final StateContext replica;
   private final Ledger ledger;
   private final OwnSerials serials;
+  private final LastUpdates lastUpdates;
   private final Consumer<Name> infoChanged;
 
   /** Zones that have yet to be compared whole with their primary's copy. */
@@ -72,6 +73,7 @@ final class FollowedZones {
     this.ledger = ledger;
     this.infoChanged = infoChanged;
     serials = new OwnSerials(replica, ledger);
+    lastUpdates = new LastUpdates(replica.store());
     unchecked = new MirroredTable<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
     rewound = new MirroredTable<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
     restored = new MirroredTable<>(replica.store(), restoredPrefix, Name.class, Boolean.class);
@@ -141,7 +143,7 @@ final class FollowedZones {
       }
       if (old == null) {
         serials.follow(zone, repeated);
-        new LastUpdates(replica.store()).forget(zone.apex());
+        lastUpdates.follow(zone);
       }
       boolean restated =
           old == null || source.member() == null || old.staleAfterMs() != source.staleAfterMs();
@@ -175,6 +177,7 @@ final class FollowedZones {
               .formatted(apex));
     } else if (zone != null) {
       boolean waits = serials.stopFollowing(zone);
+      lastUpdates.stopFollowing(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
     }
     settle(apex);
@@ -227,11 +230,13 @@ final class FollowedZones {
       throw overtaken();
     }
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
-    if (old != null) {
-      serials.end(old);
-    }
-    serials.beginFollowing(copy, info);
     settle(apex);
+    if (old == null) {
+      lastUpdates.forget(apex);
+      serials.beginFollowing(copy, info);
+    } else {
+      serials.replaceFollowed(old, copy, info);
+    }
   }
 
   /** Returns the serial that the zone has reached. */
@@ -277,7 +282,11 @@ final class FollowedZones {
     if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       setInfo(advance.source(), advance.confirmedAt(), false);
     }
-    settle(apex);
+    if (advance.confirmedAt() == 0) {
+      dropUnfinished(apex);
+    } else {
+      settle(apex);
+    }
     return Serials.of(draft.soa());
   }
 
@@ -334,6 +343,10 @@ final class FollowedZones {
     unchecked.put(apex, null);
     rewound.put(apex, null);
     restored.put(apex, null);
+    dropUnfinished(apex);
+  }
+
+  private void dropUnfinished(Name apex) {
     if (copies.stored(apex) != null) {
       copies.drop(apex);
     }

@@ -140,9 +140,22 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return secondaries.all();
   }
 
+  /**
+   * The secondaries, or none until the first `resume`, since a backup may have some that were
+   * removed. Any thread may call.
+   */
+  Collection<Secondary> secondariesInForce() {
+    return suffixes.isPaused() ? List.of() : secondaries.all();
+  }
+
+  /** Whether a catalog lists a zone at or below this name that it may not add. */
+  public boolean ignoresMemberWithin(Name suffix) {
+    return ignored.hasWithin(suffix);
+  }
+
   /** Whether this address may transfer the zone without TSIG. Any thread may call. */
   public boolean admitsWithoutKey(InetAddress client, Name apex) {
-    return secondaries.all().stream()
+    return secondariesInForce().stream()
         .anyMatch(each -> each.noKey() && each.server().isAt(client) && each.takes(apex));
   }
 
@@ -242,7 +255,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         unfollow(unfollow.apex(), unfollow.drop());
       }
       case UpstreamCommand.Rewind rewind -> {
-        return rewind(rewind.zones());
+        return rewind(rewind.zones(), rewind.catalogs());
       }
       case AddSecondary add -> secondaries.add(add.secondary());
       case RemoveSecondary remove -> secondaries.remove(remove.address());
@@ -257,6 +270,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case Enrol enrol -> enrol(enrol);
+      case UpstreamCommand.Bequeath bequeath -> bequeath(bequeath);
       case UpstreamCommand.Holding holding -> {
         requireCurrent(holding.catalog());
         catalogs.revise(holding.catalog().apex(), holding.revision());
@@ -323,14 +337,14 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.set(old, null);
   }
 
-  private List<Name> rewind(List<ZonePattern> patterns) {
+  private List<Name> rewind(List<ZonePattern> patterns, boolean withCatalogs) {
     List<Name> rewound = new ArrayList<>();
     for (Source source : sources()) {
       Name apex = source.apex();
-      if (!ZonePattern.anyMatches(patterns, apex)) {
+      if (!ZonePattern.anyMatches(patterns, apex) || (source.catalog() && !withCatalogs)) {
         continue;
       }
-      if (isBehind(troubles.of(apex))) {
+      if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
         if (source.catalog()) {
           catalogs.forget(apex);
         } else {
@@ -424,6 +438,16 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.count(catalog, left, sourceCount - kept);
   }
 
+  private void bequeath(UpstreamCommand.Bequeath order) {
+    List<Name> inherited = order.members().stream().filter(apex -> heir(apex) != null).toList();
+    enrol(new Enrol(order.catalog(), inherited, List.of(), order.revision()));
+  }
+
+  /** The member's entry in another catalog, to which it may pass. */
+  private @Nullable Source heir(Name apex) {
+    return foreign(apex) != null ? null : ignored.at(apex).stream().findFirst().orElse(null);
+  }
+
   private void join(Source member) {
     Name catalog = requireNonNull(member.member()).catalog();
     Source old = sources.get(member.apex());
@@ -439,8 +463,8 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    * is served throughout.
    */
   private void release(Name apex, Name catalog) {
-    Source heir = ignored.at(apex).stream().findFirst().orElse(null);
-    if (heir == null || foreign(apex) != null) {
+    Source heir = heir(apex);
+    if (heir == null) {
       LOG.info("{} has left the catalog {}, and is removed", apex, catalog);
       unfollow(apex, true);
       return;

@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.dns.access.Right;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Island;
@@ -246,8 +247,14 @@ public final class ZoneRoutes implements RouteGroup {
           && !force
           && !dryRun
           && SerialGuard.isNumberedBy(island.state().island(), held)) {
-        Optional<Base> lastUpdate = readHere(() -> lastUpdates.of(held));
-        LastUpdates.requireSeen(held, lastUpdate, base, delta.get());
+        readHere(() -> lastUpdates.of(held))
+            .requireSeen(
+                base,
+                Serials.of(requireNonNull(file.soa())),
+                delta.get(),
+                () ->
+                    new EarlierUpdates(orders, island.ledger(), lastUpdates)
+                        .allow(held, delta.get()));
         ZoneDifference.requireNotOlder(held, file, delta.get());
       }
       if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
@@ -264,7 +271,7 @@ public final class ZoneRoutes implements RouteGroup {
                 + Integer.toUnsignedString(Serials.of(requireNonNull(held.soa()))));
       }
 
-      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held) : null;
+      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held, base) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
           && attempt < LOAD_ATTEMPTS
@@ -300,9 +307,10 @@ public final class ZoneRoutes implements RouteGroup {
     }
   }
 
-  private @Nullable Refusal apply(Delta delta, Zone base) {
+  private @Nullable Refusal apply(Delta delta, Zone held, @Nullable Base base) {
     List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
-    var transaction = new Transaction(delta.apex(), delta.deletes(), adds, base.head().chain());
+    var transaction =
+        new Transaction(delta.apex(), delta.deletes(), adds, held.head().chain(), base);
     return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE).refusal();
   }
 
@@ -357,12 +365,11 @@ public final class ZoneRoutes implements RouteGroup {
   private void export(Call call) throws IOException {
     Zone zone = shownWhole(Orders.zone(call));
     boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
-    Base base = readHere(() -> lastUpdates.baseOf(zone));
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
     if (hidden) {
       out.write(ZoneText.HIDDEN_MARK + "\n");
     }
-    out.write(Base.MARK + base + "\n");
+    out.write(Base.MARK + Base.of(zone) + "\n");
     out.write(zone.soa() + "\n");
     for (Name owner : zone.names()) {
       for (Rr record : zone.at(owner)) {
@@ -400,14 +407,23 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void rewind(Call call) throws IOException {
     List<ZonePattern> patterns = Orders.patterns(call);
+    boolean catalogs = call.grant().allowsEverywhere(Right.ADMIN);
+    if (!catalogs && orders.read(() -> namesCatalog(patterns))) {
+      call.grant().require(Right.ADMIN);
+    }
     SortedSet<Name> zones = new TreeSet<>(orders.give(new Rewind(patterns)));
-    zones.addAll(orders.give(new UpstreamCommand.Rewind(patterns)));
+    zones.addAll(orders.give(new UpstreamCommand.Rewind(patterns, catalogs)));
     if (zones.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           "no zone that matches " + patterns + " is held back here for its serial");
     }
     call.json(200, Map.of("zones", zones));
+  }
+
+  private boolean namesCatalog(List<ZonePattern> patterns) {
+    return island.upstream().sources().stream()
+        .anyMatch(source -> source.catalog() && patterns.contains(new ZonePattern(source.apex())));
   }
 
   /** The history ends at a fenced view, so that it shows no serial sooner than a lookup could. */

@@ -1,12 +1,16 @@
 package interisland.replication.feed;
 
+import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Branches;
+import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.Serving;
@@ -17,11 +21,13 @@ import interisland.replication.feed.subscribe.ForgottenZones;
 import interisland.replication.feed.subscribe.Handover;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.ShortLeaps;
+import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.TailPart;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -42,6 +48,7 @@ final class Sessions implements Transport.Reader {
   private final Branches branches;
   private final Inbox inbox;
   private final Handover handover;
+  private final Hiding hiding;
   private final FeedListener listener;
 
   Sessions(
@@ -52,6 +59,7 @@ final class Sessions implements Transport.Reader {
       Branches branches,
       Inbox inbox,
       Handover handover,
+      Hiding hiding,
       FeedListener listener) {
     this.context = context;
     this.registry = registry;
@@ -60,6 +68,7 @@ final class Sessions implements Transport.Reader {
     this.branches = branches;
     this.inbox = inbox;
     this.handover = handover;
+    this.hiding = hiding;
     this.listener = listener;
   }
 
@@ -102,6 +111,10 @@ final class Sessions implements Transport.Reader {
 
   private void read(String from, SessionStream lane, byte[] message) {
     FeedEnvelope envelope = FeedEnvelope.decode(message);
+    if (envelope.session() == TailPart.NO_SESSION) {
+      tails().read(from, envelope);
+      return;
+    }
     Feed feed = followed(from, envelope.origin(), envelope.session());
     if (feed == null) {
       return;
@@ -131,6 +144,9 @@ final class Sessions implements Transport.Reader {
             && open.epoch() != context.replica().epoch()) {
           knewEarlierEpoch(from);
         }
+        if (origin.equals(context.island())) {
+          lostHides().opened(from);
+        }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
           registry.get().changed(origin);
@@ -159,6 +175,12 @@ final class Sessions implements Transport.Reader {
         Feed feed = registry.get().find(origin);
         if (feed != null) {
           new FetchedHeads(context, replicas).diverged(feed, from, answer);
+        }
+      }
+      case Control.Compared answer -> {
+        Feed feed = registry.get().find(from);
+        if (feed != null) {
+          new FetchedHeads(context, replicas).compared(feed, answer);
         }
       }
       case Control.Steer steer ->
@@ -198,8 +220,13 @@ final class Sessions implements Transport.Reader {
       }
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
+      case Control.Hid hid -> lostHides().note(from, hid);
+      case Control.SawHidden report -> hideAgain(from, report);
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
+      case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
+      case Control.Keeping kept -> tails().answer(from, kept);
+      case Control.Unneeded answer -> new Partings(context, registry.get()).unneeded(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
@@ -218,6 +245,7 @@ final class Sessions implements Transport.Reader {
         feed.endSession();
       }
       if (island.equals(feed.origin)) {
+        lostHides().report(feed);
         feed.inquiries.resetForgotten();
       }
       // The subscriber's place and history stay until its next session replaces this one.
@@ -263,11 +291,32 @@ final class Sessions implements Transport.Reader {
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
+      registry.get().tenures.endAllWaitsForPapers();
       context.directory().restored();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();
     }
+  }
+
+  private void hideAgain(String from, Control.SawHidden report) {
+    List<Name> lost = lostHides().among(from, report);
+    if (!lost.isEmpty()) {
+      LOG.warn(
+          "{} saw {} zone(s) hidden, such as {}; they stay here until `publish`",
+          from,
+          lost.size(),
+          lost.getFirst());
+      hiding.hideAgain(lost);
+    }
+  }
+
+  private LostHides lostHides() {
+    return new LostHides(context, registry.get());
+  }
+
+  private TailReceiver tails() {
+    return new TailReceiver(context, registry.get(), replicas);
   }
 
   private Doubts doubts() {
@@ -302,6 +351,9 @@ final class Sessions implements Transport.Reader {
         || (state.suspended && StandIns.isNotice(control.session()))) {
       state.suspended = true;
       if (!keepHistory) {
+        if (!feed.own && !subscriber.isStandIn()) {
+          feed.wanted.noteDeparted(from, state.patterns);
+        }
         feed.dropSubscriber(from);
         registry.get().changed(feed.origin);
       }

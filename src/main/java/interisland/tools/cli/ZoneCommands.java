@@ -5,17 +5,13 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 
 import interisland.dns.Name;
 import interisland.node.admin.ZoneUpload;
-import interisland.serve.http.Call;
 import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
 import interisland.zone.file.Base;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneMarks;
 import interisland.zone.file.ZoneText;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -237,11 +233,7 @@ final class ZoneCommands {
 
     @Override
     public Integer call() throws IOException {
-      String path = Order.path("/v1/admin/zones/export", "zone", zone);
-      try (InputStream in = target.authorized().download(path, Call.PATIENCE)) {
-        // Unlike System.out, this reports a full disk.
-        in.transferTo(new FileOutputStream(FileDescriptor.out));
-      }
+      target.print(Order.path("/v1/admin/zones/export", "zone", zone));
       return 0;
     }
   }
@@ -265,7 +257,7 @@ final class ZoneCommands {
         names = "--updates",
         negatable = true,
         description =
-            "With --no-updates the zone is kept in files alone: it refuses updates, and a file needs no base.")
+            "With --no-updates the zone is kept in files alone: it refuses updates, and a file that undoes no earlier one needs no base.")
     private @Nullable Boolean updates;
 
     @Option(
@@ -296,7 +288,10 @@ final class ZoneCommands {
       }
       if (updates != null) {
         lines.add(
-            zone + (updates ? " takes updates." : " refuses updates, and its files need no base."));
+            zone
+                + (updates
+                    ? " takes updates."
+                    : " refuses updates, and its files need no base unless they undo an earlier update."));
       }
       if (incremental) {
         lines.add("Secondaries may get " + zone + " in steps.");

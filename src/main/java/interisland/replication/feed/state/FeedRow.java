@@ -10,7 +10,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
@@ -28,8 +30,10 @@ import org.jspecify.annotations.Nullable;
  *       RemnantList};
  *   <li>the subscription: {@link Wants}, {@link UpstreamSession}, {@link Lanes}, {@link
  *       DueReports}, {@link FormerSessions};
- *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures};
+ *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
+ *       {@link ReplacedNames};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
+ *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers};
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
  * </ul>
  */
@@ -47,6 +51,9 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   List<ZonePattern> inherited = List.of();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, List<ZonePattern>> departed = new TreeMap<>();
 
   @Nullable String upstream;
   long session;
@@ -148,4 +155,34 @@ public final class FeedRow {
 
   long restoredAt;
   boolean unconfirmed;
+
+  @JsonInclude(NON_EMPTY)
+  List<ReplacedNames.Version> replacedNames = new ArrayList<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<Name> replacedForks = new TreeSet<>();
+
+  @JsonInclude(NON_NULL)
+  Inquiries.@Nullable Question replacedAsked;
+
+  @JsonInclude(NON_NULL)
+  @Nullable Resumptions resumptions;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Listing> draining = new TreeMap<>();
+
+  @JsonInclude(NON_NULL)
+  Inquiries.@Nullable Question tailsAsked;
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Tails.Tail> tails = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, SortedSet<Name>> tailsDue = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Followers.Waiting> followers = new TreeMap<>();
+
+  @JsonInclude(NON_DEFAULT)
+  long reviewedHour;
 }

@@ -29,8 +29,15 @@ public enum FeedTable {
   LINEAGES(42),
   PRELUDES(50),
   UNSTAMPED_VERSIONS(51),
+  LAST_NUMBERS(60),
+  HIDDEN_NUMBERS(61),
   DEEDS(70),
   LISTED_DEEDS(71),
+  DISCARDS(80),
+  FIRST_COPIES(81),
+  TAIL_MESSAGES(82),
+  TAIL_STEPS(Keyspace.FILED + 21),
+  DISCARDED_RECORDS(Keyspace.FILED + 20),
   LESSONS(Keyspace.FILED + 12);
 
   private final int code;
