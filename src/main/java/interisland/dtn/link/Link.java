@@ -133,7 +133,9 @@ public final class Link {
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
-    node.wire().greetWith(this::greeting);
+    node.wire().greetWith(party -> forConnection(party, new Frame.Probe(false)));
+    node.wire()
+        .challengeWith((party, challenge) -> forConnection(party, new Frame.Check(challenge)));
     custody.onReplaced(backlog::withdraw);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
@@ -272,10 +274,15 @@ public final class Link {
     return backlog.lateMs(destination);
   }
 
-  /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
+  /** Takes a datagram from a wire that has no addresses. */
   public Optional<String> receive(byte[] datagram) {
+    return receive(datagram, "");
+  }
+
+  /** Takes any datagram. Returns the neighbour that is proven to have sent it, if any. */
+  public Optional<String> receive(byte[] datagram, String address) {
     long now = node.clock().now();
-    BundleFraming.Opened opened = envelopes.open(topology, datagram, now).orElse(null);
+    BundleFraming.Opened opened = envelopes.open(topology, datagram, address, now).orElse(null);
     if (opened == null) {
       return Optional.empty();
     }
@@ -554,9 +561,9 @@ public final class Link {
     node.wire().send(to, bundle);
   }
 
-  private List<byte[]> greeting(String party) {
+  private List<byte[]> forConnection(String party, Frame frame) {
     return topology.knows(party)
-        ? datagrams(neighbour(party), new Frame.Probe(false), node.clock().now())
+        ? datagrams(neighbour(party), frame, node.clock().now())
         : List.of();
   }
 

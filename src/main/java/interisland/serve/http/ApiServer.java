@@ -2,6 +2,7 @@ package interisland.serve.http;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.base.udp.Families;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
@@ -53,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final int BACKLOG = 4096;
   private static final int POOLED_BYTES = 2 << 20;
+  static final int POOLED_OF_A_SIZE = 64;
 
   /** What an HTTP/2 client may send before a call reads it. */
   private static final int WINDOW_BYTES = 128 << 10;
@@ -77,7 +79,7 @@ public final class ApiServer implements AutoCloseable {
   public ApiServer(
       ServerSocketChannel socket, Optional<SSLContext> tls, Access access, List<RouteGroup> groups)
       throws IOException {
-    this(socket, tls, access, groups, Runtime.getRuntime().maxMemory());
+    this(socket, tls, access, groups, HeapBudget.PROCESS);
   }
 
   ApiServer(
@@ -85,22 +87,20 @@ public final class ApiServer implements AutoCloseable {
       Optional<SSLContext> tls,
       Access access,
       List<RouteGroup> groups,
-      long heapBytes)
+      HeapBudget heap)
       throws IOException {
     this.access = access;
-    budget = new Budget(heapBytes / 4);
+    budget = new Budget(heap.heapBytes() / 4);
     router = new Router(groups);
     QueuedThreadPool threads = new QueuedThreadPool(8, 2);
     threads.setName("http");
     threads.setReservedThreads(0);
     threads.setVirtualThreadsExecutor(CallThreads::startVirtual);
-    server =
-        new Server(
-            threads, null, new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
+    server = new Server(threads, null, buffers());
     connector =
         new BoundedConnector(
             server,
-            new ConnectionBudget(heapBytes / 8 / Standing.values().length),
+            new ConnectionBudget(heap, heap.heapBytes() / 8 / Standing.values().length),
             access,
             protocols(tls));
     connector.setHost(socket.socket().getInetAddress().getHostAddress());
@@ -119,6 +119,11 @@ public final class ApiServer implements AutoCloseable {
         });
     connector.open(socket);
     LifeCycle.start(server);
+  }
+
+  /** Jetty overshoots a limit in bytes, for good, whenever threads give buffers back together. */
+  static ArrayByteBufferPool buffers() {
+    return new ArrayByteBufferPool(0, -1, -1, POOLED_OF_A_SIZE, POOLED_BYTES, POOLED_BYTES);
   }
 
   /** Opens the port. Its clients wait in the backlog until a server takes it. */
@@ -209,7 +214,7 @@ public final class ApiServer implements AutoCloseable {
     MeteredEndPoint connection = MeteredEndPoint.of(request);
     Call call = new Call(request, response, access, budget, traffic);
     if (call.hasToken()) {
-      connection.account.keyShown();
+      connector.keyShown(connection);
     }
     int admitted = 0;
     try {
