@@ -125,6 +125,7 @@ public final class ClusterNode implements ReplicatedLog {
             self,
             environment.state(),
             state,
+            votes,
             (to, message) -> started().send(to, message),
             this::hearsMajority);
     Participant created =

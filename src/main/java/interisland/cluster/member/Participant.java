@@ -160,14 +160,20 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     this.votes = votes;
     random = new SplittableRandom(seed);
     clock = new RaftClock(environment.raft());
-    peers = new Peers(self, addresses, environment);
-    floors = new FloorExchange(self, peers, proposer, readers, random.nextLong());
+    peers = new Peers(self, addresses, environment, readers::know);
+    floors =
+        new FloorExchange(self, environment.raft(), peers, proposer, readers, random.nextLong());
     checkpoints = new CheckpointStore(data, environment);
     sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
     changes =
         new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
     catchUp =
-        new CatchUp(data, environment, peers, (copy, fresh) -> guarded(() -> install(copy, fresh)));
+        new CatchUp(
+            data,
+            environment,
+            peers,
+            this::report,
+            (copy, request) -> guarded(() -> install(copy, request)));
     standing = new StatusReporter(self, environment, peers, checkpoints);
     alarms = environment.alarms();
     provenance = new Provenance(data);
@@ -312,8 +318,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private CompletableFuture<PinnedCheckpoint> pinNew() {
-    return proposer
-        .barrier()
+    return applier
+        .undisputedBarrier()
         .whenCompleteAsync((_, _) -> {}, environment.raft())
         .thenCompose(
             position -> {
@@ -412,7 +418,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void forgot() {
-    distrust("lacks entries that this node acknowledged to the leader");
+    outdated("lacks entries that this node acknowledged to the leader");
+  }
+
+  @Override
+  public void outdated(String why) {
+    floors.lose();
+    distrust(why);
   }
 
   /**
@@ -572,7 +584,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     recover();
     space.makeRoom(log, raft);
     if (restamper != null) {
-      restamper.tick(applier.applied());
+      restamper.tick();
     }
     sender.tick();
     changes.tick(standing.voters(raft));
@@ -641,6 +653,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     votes.recall(opened.showable());
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);
+    opened.track(applier::applied);
     restamper = new Restamper(opened, environment, peers, random, this::failed);
     checkpoints.reset(checkpoint);
     if (retryTick > 0) {
@@ -686,8 +699,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  @Override
-  public void distrust(String why) {
+  private void distrust(String why) {
     awaitCheckpoint(why);
     try {
       data.distrust();
@@ -714,12 +726,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  private void install(Checkpoint copy, boolean fresh) {
-    if (fresh && condition == Condition.RECOVERING) {
+  private void install(Checkpoint copy, PeerMessage.Fetch request) {
+    if (request.fresh() && condition == Condition.RECOVERING) {
       provenance.copying();
-      data.refill(copy, random.nextLong());
+      data.refill(copy, request.transfer(), peers::passOn);
       damagedBefore = false;
-    } else if (!fresh
+    } else if (!request.fresh()
         && raft != null
         && copy.position() > (proposer.isCurrent() ? raft.committed() : effects.reached())) {
       provenance.copying();

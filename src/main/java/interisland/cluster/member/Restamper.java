@@ -42,9 +42,9 @@ final class Restamper {
     renew(Stamp.create(environment.disk(), random.nextLong()));
   }
 
-  void tick(long applied) {
+  void tick() {
     if (ticks % TICKS == 0) {
-      log.noteApplied(applied);
+      log.noteApplied();
     }
     log.sync();
     if (++ticks < TICKS || busy || log.appends() == stampedAppends) {
@@ -70,7 +70,9 @@ final class Restamper {
   }
 
   private void renew(Stamp stamp) {
-    Incarnation next = log.nextIncarnation(random.nextLong());
+    Incarnation next =
+        peers.began(log.self()) ? log.nextIncarnation() : log.beginRun(random.nextLong());
+    peers.prepare(next);
     stamp.apply(environment.disk(), log);
     peers.speakFor(log, next);
     stampedAppends = log.appends();

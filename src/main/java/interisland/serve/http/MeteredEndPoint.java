@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
@@ -11,6 +12,7 @@ import java.nio.channels.SocketChannel;
 import org.eclipse.jetty.http2.HTTP2Connection;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
@@ -18,6 +20,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection that, before each read, is charged for what Jetty holds on its behalf: all that the
@@ -35,15 +38,17 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   /** Room for the alerts with which TLS closes. */
   private static final int AHEAD_BYTES = 256;
 
-  final ConnectionBudget.Account account;
+  final HeapBudget.Account account;
 
   /** What {@link #hasInputEnded} has read and Jetty has not. It guards itself and the reading. */
   private final ByteBuffer ahead = BufferUtil.allocate(AHEAD_BYTES);
 
+  private final SelectionKey key;
   private volatile boolean hadItsTurn;
 
   // The lock guards these.
   private final Object lock = new Object();
+  private final TlsInput tlsInput = new TlsInput();
   private int calls;
   private int lastRead;
 
@@ -66,6 +71,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
       ConnectionBudget budget,
       Access access) {
     super(channel, selector, key, scheduler);
+    this.key = key;
     InetAddress client = channel.socket().getInetAddress();
     account = budget.open(client, Standing.of(client, access), this::close);
   }
@@ -81,6 +87,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   int count(int change) {
     synchronized (lock) {
       calls += change;
+      tlsInput.understood();
       beforeCall = Math.min(lastRead, ApiServer.MAX_HEADER_BYTES);
       return calls;
     }
@@ -101,7 +108,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
 
   @Override
   public int fill(ByteBuffer buffer) throws IOException {
-    charge();
+    chargeOrFail();
     // Jetty reads until nothing comes, on the one thread that all connections share.
     if (hadItsTurn && CallThreads.isShared()) {
       hadItsTurn = false;
@@ -114,9 +121,27 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
         lastRead = read;
         beforeCall = Math.min(beforeCall + read, ApiServer.MAX_HEADER_BYTES);
         whileStalled += getWriteFlusher().isPending() ? read : 0;
+        if (isTls()) {
+          tlsInput.add(buffer.slice(buffer.limit() - read, read));
+        }
+      }
+      // TLS is about to copy these bytes, and no further read need follow.
+      if (isTls()) {
+        chargeOrFail();
       }
     }
     return read;
+  }
+
+  private boolean isTls() {
+    return getConnection() instanceof SslConnection;
+  }
+
+  private void chargeOrFail() throws EofException {
+    charge();
+    if (!account.isOpen()) {
+      throw new EofException("there is no room for this connection");
+    }
   }
 
   private int read(ByteBuffer buffer) throws IOException {
@@ -162,6 +187,14 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
     return done;
   }
 
+  /** The selector keeps a key to the end of its turn, in which thousands may come and go. */
+  @Override
+  public void onClose(@Nullable Throwable cause) {
+    key.attach(null);
+    account.close();
+    super.onClose(cause);
+  }
+
   /** Brings the account up to date, which may close this or another connection. */
   void charge() {
     int streams = 0;
@@ -172,7 +205,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
     }
     synchronized (lock) {
       bytes += (long) STREAM_BYTES * Math.max(0, streams - calls - measured) + measuredBytes;
-      bytes += HELD_A_BYTE * whileStalled;
+      bytes += HELD_A_BYTE * whileStalled + (calls == 0 ? tlsInput.heldBytes() : 0);
       bytes += calls == 0 ? IDLE_BYTES + beforeCall + (long) HELD_A_BYTE * parsedHeaderBytes() : 0;
     }
     account.set(bytes);
