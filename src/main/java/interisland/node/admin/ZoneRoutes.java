@@ -128,11 +128,9 @@ public final class ZoneRoutes implements RouteGroup {
           "clients may have seen it before, so sign it with serial %s or later, and use --keep-serial"
               .formatted(Integer.toUnsignedString(first)));
     }
-    if (!local && (hide || received.hidden())) {
-      hideNew(apex);
-    }
+    boolean hidden = !local && (hide || received.hidden());
     var _ = Call.await(headroom.makeFor(apex, first), Orders.PATIENCE);
-    int serial = upload(zone, bound, keepSerial, base, local, awaited);
+    int serial = upload(zone, bound, keepSerial, base, local, awaited, hidden);
     call.json(
         200,
         Map.of(
@@ -176,18 +174,6 @@ public final class ZoneRoutes implements RouteGroup {
     return call.parameter("base").map(Base::parse).orElse(text.base());
   }
 
-  /** Hides a zone that is about to be added. One that is here already is left as it is. */
-  private void hideNew(Name apex) {
-    boolean needed =
-        orders.read(
-            () ->
-                !isOwn(island.state().zones().snapshot().get(apex))
-                    && !island.feeds().isHidden(apex));
-    if (needed) {
-      var _ = orders.give(new FeedCommand.Hide(List.of(new ZonePattern(apex))));
-    }
-  }
-
   private boolean isOwn(@Nullable Zone zone) {
     return zone != null && zone.info().origin().equals(island.state().island());
   }
@@ -199,7 +185,7 @@ public final class ZoneRoutes implements RouteGroup {
       boolean keepSerial,
       @Nullable Base base,
       boolean local,
-      boolean awaited) {
+      boolean awaited, boolean hidden) {
     Name apex = zone.apex();
     long upload = random.nextLong();
     int parts =
@@ -210,7 +196,7 @@ public final class ZoneRoutes implements RouteGroup {
     awaitBuilding(apex);
     return orders.give(
         new OwnZoneCommand.Install(
-            apex, upload, parts, bound, keepSerial, base, local, !local && !awaited));
+            apex, upload, parts, bound, keepSerial, base, local, !local && !awaited, hidden));
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */

@@ -48,6 +48,7 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
    * @param base that of its file, if it has one
    * @param unawaited whether no deed awaited the zone when its file was read, so that the file has
    *     been compared with none
+   * @param hidden whether to hide it, if it is added
    */
   record Install(
       Name apex,
@@ -57,8 +58,7 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
       boolean keepSerial,
       @Nullable Base base,
       boolean local,
-      boolean unawaited)
-      implements OwnZoneCommand {
+      boolean unawaited, boolean hidden) implements OwnZoneCommand {
     public Install(
         Name apex,
         long upload,
@@ -67,7 +67,7 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
         boolean keepSerial,
         @Nullable Base base,
         boolean local) {
-      this(apex, upload, parts, staleAfterMs, keepSerial, base, local, false);
+      this(apex, upload, parts, staleAfterMs, keepSerial, base, local, false, false);
     }
 
     public Install(

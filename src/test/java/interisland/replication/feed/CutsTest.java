@@ -212,6 +212,16 @@ class CutsTest {
     expect(mars, "www.earth.", Answer.Status.OK);
   }
 
+  @Test
+  void aSuffixThatLeavesALivingIslandWithoutADeedIsAwaited() {
+    sea.replan(sea.giving(FARM, "luna"));
+    luna.add(FARM, NAMES);
+    sea.replan(sea.giving(FARM, "earth"));
+
+    neverDenies(earth, WWW, 5000);
+    assertThat(earth.island.feeds.isAwaited(Name.of(FARM))).isTrue();
+  }
+
   /** Has Mars hold many names that one wildcard answers. */
   private void holdUnderWildcard(String apex, int names) {
     earth.update(apex, List.of(), List.of("*.any." + apex));

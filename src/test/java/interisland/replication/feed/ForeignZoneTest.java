@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
@@ -50,11 +52,11 @@ class ForeignZoneTest {
   }
 
   @Test
-  @KnownBug("disputed-zone-above-raises-no-alarm")
+  
   void soDoesANameThatTheDisputedZoneAnswers() {
     assertThat(alarmsAfterAMiss())
-        .as("disputed-zone-above-raises-no-alarm")
         .anyMatch(alarm -> alarm.startsWith("foreign-zone earth"));
+ assertThat(Lookup.answer(mars.zones(), Name.of("www." + FARM), Type.A, sea.now()).status()).isEqualTo(Answer.Status.MISS);
   }
 
   private List<String> alarmsAfterAMiss() {

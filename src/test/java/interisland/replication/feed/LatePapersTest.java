@@ -49,10 +49,29 @@ class LatePapersTest {
     luna.order(new OwnZoneCommand.Part(APEX, 1, 0, CopyCodec.encode(early).next(), true, false));
     deliverThePapers();
 
-    var install = new OwnZoneCommand.Install(APEX, 1, 1, 60_000, false, null, false, true);
+    var install = new OwnZoneCommand.Install(APEX, 1, 1, 60_000, false, null, false, true, false);
     assertThatThrownBy(() -> luna.order(install)).hasMessageContaining("add it again");
     assertThat(luna.feeds.isAwaited(APEX)).isTrue();
     assertThat(luna.zone(FARM)).isNull();
+  }
+
+  @Test
+  void aZoneIsHiddenOnlyIfItsAdditionSucceeds() {
+    Island luna = formLunaWithoutThePapers();
+    var zones = new OwnZones(luna.replica.state, luna.ledger, luna.directory::federation, _ -> {}, _ -> false);
+    luna.replica.state.add(zones).connect(luna.feeds.localPlaces(), luna.feeds::isAwaited);
+    luna.order(new OwnZoneCommand.Part(APEX, 1, 0, CopyCodec.encode(early).next(), true, false));
+    deliverThePapers();
+    luna.order(new FeedCommand.Open(List.of(APEX)));
+
+    var refused = new OwnZoneCommand.Install(APEX, 1, 1, 60_000, false, null, false, true, true);
+    assertThatThrownBy(() -> luna.order(refused)).hasMessageContaining("add it again");
+    assertThat(luna.feeds.isHidden(APEX)).isFalse();
+
+    luna.order(new OwnZoneCommand.Install(APEX, 1, 1, 60_000, false, null, false, false, true));
+    sea.run(70_000);
+    assertThat(luna.feeds.isHidden(APEX)).isTrue();
+    assertThat(luna.feeds.isListed(APEX)).isFalse();
   }
 
   @ParameterizedTest

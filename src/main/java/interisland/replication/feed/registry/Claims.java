@@ -273,7 +273,7 @@ public final class Claims {
     }
     // A long list's deeds are known before its zones are.
     boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
-    if (entering || !speaksFor(feed, name)) {
+    if (entering || !speaksFor(feed, name) || isInDisputedZone(feed, name)) {
       return Claim.awaited(name, holder);
     }
     // One mark stands for all that is closed below it.
@@ -284,6 +284,16 @@ public final class Claims {
     ListedDeeds listed = feed.deeds.get();
     boolean merged = listed != null && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
+  }
+
+  /** Whether the origin's list puts a name of its own in a zone that is another island's here. */
+  private boolean isInDisputedZone(Feed feed, Name name) {
+    Listing around = Deeds.nearest(name, feed.catalog::get);
+    ListedDeeds listed = feed.deeds.get();
+    return around != null
+        && listed != null
+        && !listed.entries().containsKey(name)
+        && !feed.origin.equals(registry.tenures.deeds().holder(around.apex()));
   }
 
   /**

@@ -1,5 +1,9 @@
 package interisland.replication.feed.registry;
 
+import interisland.dns.ZonePattern;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.function.Consumer;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.origin.zones.LocalPlaces;
@@ -14,8 +18,7 @@ import java.util.function.Supplier;
  * Lets a local zone take a replica's place. The origin's list still has the zone, so {@link Moves}
  * brings the replica back once the local zone is removed.
  */
-public record Covering(Context context, Supplier<Registry> registry, Replicas replicas)
-    implements LocalPlaces {
+public record Covering(Context context, Supplier<Registry> registry, Replicas replicas, Consumer<List<ZonePattern>> hide) implements LocalPlaces {
   @Override
   public void requireFree(Name apex) {
     if (registry.get().tenures.awaited().containsKey(apex)) {
@@ -63,6 +66,16 @@ public record Covering(Context context, Supplier<Registry> registry, Replicas re
     }
     context.suffixes().local().add(apex);
     registry.get().claims.reassignSoon(); // ends the replies and repairs under way for the replica
+  }
+
+  @Override
+  public Runnable hiding(Name apex) {
+    if (registry.get().isHidden(apex)) {
+      return () -> {};
+    }
+    List<ZonePattern> added = List.of(new ZonePattern(apex));
+    Registry.requireFewHidden(Stream.concat(registry.get().settings.hidden.stream(), added.stream()).toList());
+    return () -> hide.accept(added);
   }
 
   private static Refusal conflict(Name apex, String cause) {

@@ -204,13 +204,16 @@ public final class Registry {
   }
 
   public void hide(List<ZonePattern> patterns) {
+    requireFewHidden(patterns);
+    hidden = new Choice(patterns);
+    settings.hidden = hidden.patterns();
+  }
+
+  static void requireFewHidden(List<ZonePattern> patterns) {
     if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
       throw new Refusal(
           Refusal.Reason.TOO_MANY,
-          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example.");
-    }
-    hidden = new Choice(patterns);
-    settings.hidden = hidden.patterns();
+          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example."); }
   }
 
   /** Notes that a feed's subscribers or their patterns changed. */

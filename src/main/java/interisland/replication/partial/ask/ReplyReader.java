@@ -306,9 +306,7 @@ final class ReplyReader {
       if (item.asked() && isAnsweredBelow(origin, item.name(), reply)) {
         listener.arrived(item.name(), origin.answered(item.name(), item.name()));
       } else if (item.asked()) {
-        boolean moved = hasMoved(origin, item.name()) || lists.inquire(item.name());
-        denied |= !moved && !isStillIts(origin, item.name());
-        settle(origin, item.name(), moved ? Arrival.OTHER : Arrival.NO_ZONE);
+        boolean waits = hasMoved(origin, item.name()) || lists.inquire(item.name()) || isStillIts(origin, item.name()); denied |= !waits; settle(origin, item.name(), waits ? Arrival.OTHER : Arrival.NO_ZONE);
       }
     }
     // An island that has answered us before may only be telling of a zone that it used to have.
@@ -320,7 +318,7 @@ final class ReplyReader {
             && !lists.mayPrecedeDeed(section.apex(), reply.time())
             && origin.backlog.answered() == 0
             && section.items().stream().anyMatch(item -> item.verdict() != null)
-            && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
+            && (wasNeverIts(origin, section.apex()) || section.items().stream().noneMatch(item -> isStillIts(origin, item.name()))))) {
       replica
           .alarms()
           .report(
@@ -336,6 +334,11 @@ final class ReplyReader {
     return Leftovers.speaksFor(origin, zones, name)
         && (zones.get(name) != null
             || reply.sections().stream().anyMatch(section -> section.apex().equals(name)));
+  }
+
+  private boolean wasNeverIts(Origin origin, Name apex) {
+    Claim claim = replica.zones().snapshot().claim(apex);
+    return claim != null && !claim.island().equals(origin.island) && !lists.mayPrecedeDeed(apex, 0);
   }
 
   private boolean isStillIts(Origin origin, Name name) {
