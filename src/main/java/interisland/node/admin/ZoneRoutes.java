@@ -185,7 +185,8 @@ public final class ZoneRoutes implements RouteGroup {
       boolean keepSerial,
       @Nullable Base base,
       boolean local,
-      boolean awaited, boolean hidden) {
+      boolean awaited,
+      boolean hidden) {
     Name apex = zone.apex();
     long upload = random.nextLong();
     int parts =

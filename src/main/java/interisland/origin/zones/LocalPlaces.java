@@ -2,7 +2,10 @@ package interisland.origin.zones;
 
 import interisland.dns.Name;
 
-/** Prepares the apex of a zone that stays on the island: a local or a hidden one. The state loop calls it. */
+/**
+ * Prepares the apex of a zone that stays on the island: a local or a hidden one. The state loop
+ * calls it.
+ */
 public interface LocalPlaces {
   /** Refuses if what is at the apex is still needed. It changes nothing. */
   void requireFree(Name apex);

@@ -58,7 +58,9 @@ public sealed interface OwnZoneCommand extends Command<Integer> {
       boolean keepSerial,
       @Nullable Base base,
       boolean local,
-      boolean unawaited, boolean hidden) implements OwnZoneCommand {
+      boolean unawaited,
+      boolean hidden)
+      implements OwnZoneCommand {
     public Install(
         Name apex,
         long upload,

@@ -251,13 +251,13 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     Zone built = copy.built();
     Name apex = built.apex();
     boolean moved = serials.isInherited(apex);
- Runnable hide = install.hidden() ? requireNonNull(localPlaces).hiding(apex) : () -> {};
+    Runnable hide = install.hidden() ? requireNonNull(localPlaces).hiding(apex) : () -> {};
     serials.begin(
         copy,
         new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
         () -> {
- hide.run();
- if (install.local()) {
+          hide.run();
+          if (install.local()) {
             requireNonNull(localPlaces).take(apex);
           }
         });

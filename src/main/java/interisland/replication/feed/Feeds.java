@@ -404,7 +404,8 @@ public final class Feeds implements StateModule<FeedCommand> {
   }
 
   public LocalPlaces localPlaces() {
-    return new Covering(context, this::registry, replicas, patterns -> hiding.announce(orders.hide(patterns)));
+    return new Covering(
+        context, this::registry, replicas, patterns -> hiding.announce(orders.hide(patterns)));
   }
 
   /** Whether nothing at this name may leave the island for now. */

@@ -1,10 +1,7 @@
 package interisland.replication.feed;
 
-import interisland.zone.lookup.Answer;
-import interisland.zone.lookup.Lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -14,6 +11,8 @@ import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.partial.Partials;
 import interisland.zone.file.RecordText;
 import interisland.zone.journal.Draft;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,11 +51,10 @@ class ForeignZoneTest {
   }
 
   @Test
-  
   void soDoesANameThatTheDisputedZoneAnswers() {
-    assertThat(alarmsAfterAMiss())
-        .anyMatch(alarm -> alarm.startsWith("foreign-zone earth"));
- assertThat(Lookup.answer(mars.zones(), Name.of("www." + FARM), Type.A, sea.now()).status()).isEqualTo(Answer.Status.MISS);
+    assertThat(alarmsAfterAMiss()).anyMatch(alarm -> alarm.startsWith("foreign-zone earth"));
+    assertThat(Lookup.answer(mars.zones(), Name.of("www." + FARM), Type.A, sea.now()).status())
+        .isEqualTo(Answer.Status.MISS);
   }
 
   private List<String> alarmsAfterAMiss() {

@@ -58,7 +58,9 @@ class LatePapersTest {
   @Test
   void aZoneIsHiddenOnlyIfItsAdditionSucceeds() {
     Island luna = formLunaWithoutThePapers();
-    var zones = new OwnZones(luna.replica.state, luna.ledger, luna.directory::federation, _ -> {}, _ -> false);
+    var zones =
+        new OwnZones(
+            luna.replica.state, luna.ledger, luna.directory::federation, _ -> {}, _ -> false);
     luna.replica.state.add(zones).connect(luna.feeds.localPlaces(), luna.feeds::isAwaited);
     luna.order(new OwnZoneCommand.Part(APEX, 1, 0, CopyCodec.encode(early).next(), true, false));
     deliverThePapers();

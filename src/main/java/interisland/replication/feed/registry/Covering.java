@@ -1,24 +1,29 @@
 package interisland.replication.feed.registry;
 
-import interisland.dns.ZonePattern;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.function.Consumer;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.origin.zones.LocalPlaces;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Lets a local zone take a replica's place. The origin's list still has the zone, so {@link Moves}
  * brings the replica back once the local zone is removed.
  */
-public record Covering(Context context, Supplier<Registry> registry, Replicas replicas, Consumer<List<ZonePattern>> hide) implements LocalPlaces {
+public record Covering(
+    Context context,
+    Supplier<Registry> registry,
+    Replicas replicas,
+    Consumer<List<ZonePattern>> hide)
+    implements LocalPlaces {
   @Override
   public void requireFree(Name apex) {
     if (registry.get().tenures.awaited().containsKey(apex)) {
@@ -74,7 +79,8 @@ public record Covering(Context context, Supplier<Registry> registry, Replicas re
       return () -> {};
     }
     List<ZonePattern> added = List.of(new ZonePattern(apex));
-    Registry.requireFewHidden(Stream.concat(registry.get().settings.hidden.stream(), added.stream()).toList());
+    Registry.requireFewHidden(
+        Stream.concat(registry.get().settings.hidden.stream(), added.stream()).toList());
     return () -> hide.accept(added);
   }
 

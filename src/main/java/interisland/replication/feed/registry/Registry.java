@@ -213,7 +213,8 @@ public final class Registry {
     if (patterns.stream().distinct().count() > Choice.MAX_PATTERNS) {
       throw new Refusal(
           Refusal.Reason.TOO_MANY,
-          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example."); }
+          "at most " + Choice.MAX_PATTERNS + " patterns may be hidden: use one such as *.example.");
+    }
   }
 
   /** Notes that a feed's subscribers or their patterns changed. */

@@ -306,7 +306,12 @@ final class ReplyReader {
       if (item.asked() && isAnsweredBelow(origin, item.name(), reply)) {
         listener.arrived(item.name(), origin.answered(item.name(), item.name()));
       } else if (item.asked()) {
-        boolean waits = hasMoved(origin, item.name()) || lists.inquire(item.name()) || isStillIts(origin, item.name()); denied |= !waits; settle(origin, item.name(), waits ? Arrival.OTHER : Arrival.NO_ZONE);
+        boolean waits =
+            hasMoved(origin, item.name())
+                || lists.inquire(item.name())
+                || isStillIts(origin, item.name());
+        denied |= !waits;
+        settle(origin, item.name(), waits ? Arrival.OTHER : Arrival.NO_ZONE);
       }
     }
     // An island that has answered us before may only be telling of a zone that it used to have.
@@ -318,7 +323,8 @@ final class ReplyReader {
             && !lists.mayPrecedeDeed(section.apex(), reply.time())
             && origin.backlog.answered() == 0
             && section.items().stream().anyMatch(item -> item.verdict() != null)
-            && (wasNeverIts(origin, section.apex()) || section.items().stream().noneMatch(item -> isStillIts(origin, item.name()))))) {
+            && (wasNeverIts(origin, section.apex())
+                || section.items().stream().noneMatch(item -> isStillIts(origin, item.name()))))) {
       replica
           .alarms()
           .report(
