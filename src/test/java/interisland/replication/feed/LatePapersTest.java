@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.origin.suffixes.Resume;
@@ -117,6 +118,29 @@ class LatePapersTest {
 
     assertThat(luna.suffixes.outdatedZones()).isEmpty();
     assertThat(earth.suffixes.outdatedZones()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("rebuilt-island-compares-no-papers")
+  void anEarlyExportIsWithheldThoughTheIslandWasRebuiltFromIt() {
+    signWhileLunaIsCutOff();
+    sea.federation = earth.directory.federation();
+    Island luna = sea.new Island("luna");
+    luna.replica.entry(
+        () -> {
+          luna.install(early);
+          luna.suffixes.pause();
+          luna.feeds.found(List.of());
+          luna.feeds.restored();
+        });
+    luna.order(Resume.ALL);
+
+    deliverThePapers();
+
+    assertThat(earth.suffixes.outdatedZones()).containsExactly(APEX);
+    assertThat(luna.suffixes.outdatedZones())
+        .as("rebuilt-island-compares-no-papers")
+        .containsExactly(APEX);
   }
 
   enum Restore {

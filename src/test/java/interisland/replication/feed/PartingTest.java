@@ -8,6 +8,7 @@ import interisland.base.store.Page;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
@@ -134,7 +135,7 @@ class PartingTest {
   }
 
   @Test
-  @KnownBug("second-move-skips-serials")
+  @KnownBug("some-moves-skip-serials")
   void norDoTwoMovesInOneBlackout() {
     startAndCutMarsOff();
     move(earth, luna);
@@ -142,6 +143,23 @@ class PartingTest {
     move(luna, earth);
 
     assertMarsGetsEverySerial(earth);
+  }
+
+  @Test
+  @KnownBug("some-moves-skip-serials")
+  void norDoesAZoneThatIsAddedBeforeItsPapers() {
+    startAndCutMarsOff();
+    sea.couriers.holdUp("luna");
+    offer("luna");
+    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    Zone export = earth.zone(FARM);
+    luna.replica.entry(() -> luna.install(export));
+    luna.order(new FeedCommand.Open(List.of(APEX)));
+    edit(luna, 5);
+    sea.couriers.release("luna");
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(luna);
   }
 
   @Test
@@ -324,7 +342,7 @@ class PartingTest {
             .mapToObj(after -> Serials.of(mars.ledger.history(APEX, after, 1).getFirst().soa()))
             .toList();
     assertThat(serials)
-        .as("second-move-skips-serials")
+        .as("some-moves-skip-serials")
         .isEqualTo(IntStream.rangeClosed(2, Serials.of(origin.zone(FARM).soa())).boxed().toList());
     assertThat(mars.alarms()).isEmpty();
   }
