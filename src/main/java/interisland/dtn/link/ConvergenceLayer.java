@@ -3,6 +3,8 @@ package interisland.dtn.link;
 import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -19,6 +21,13 @@ public interface ConvergenceLayer {
     /** A connection that has yet to carry what it was given a while ago. */
     BEHIND,
     DISCONNECTED
+  }
+
+  /** What a layer hands its bundles to, on the link's loop. */
+  @FunctionalInterface
+  interface Receiver {
+    /** Returns the neighbour that is proven to have made a bundle from this IP address, if any. */
+    Optional<String> receive(byte[] bundle, String address);
   }
 
   /** Never blocks. */
@@ -81,6 +90,9 @@ public interface ConvergenceLayer {
 
   /** Takes the maker of the bundles that show a party who has dialled it. Any thread may call. */
   default void greetWith(Function<String, List<byte[]>> bundles) {}
+
+  /** Takes the maker of the bundles that carry a challenge to a party. Any thread may call. */
+  default void challengeWith(BiFunction<String, Challenge, List<byte[]>> bundles) {}
 
   /** Whether a datagram is spare repair, for those who count a link's bytes. */
   static boolean isSpare(byte[] datagram) {

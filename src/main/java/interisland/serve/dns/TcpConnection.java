@@ -1,10 +1,10 @@
 package interisland.serve.dns;
 
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.base.udp.Scopes;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
-import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,7 +53,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final InetAddress client;
   private final TcpWorker worker;
   private final TcpListener listener;
-  private final ConnectionBudget.Account account;
+  private final HeapBudget.Account account;
   private final AtomicLong unsent = new AtomicLong();
   private final AtomicInteger underWay = new AtomicInteger();
   private final AtomicBoolean due = new AtomicBoolean();
@@ -155,6 +155,7 @@ final class TcpConnection implements SignedRequests.Replies {
     } catch (IOException | CancelledKeyException gone) {
       closeChannel();
       requests.discard();
+      account.close();
     }
   }
 
@@ -294,13 +295,13 @@ final class TcpConnection implements SignedRequests.Replies {
   @Override
   public void keyShown() {
     if (standing() != Standing.KEYED) {
-      account.keyShown();
+      listener.budget.keyShown(account);
       listener.regroup(this);
     }
   }
 
   Standing standing() {
-    return account.standing();
+    return listener.budget.standing(account);
   }
 
   @Override
@@ -343,7 +344,10 @@ final class TcpConnection implements SignedRequests.Replies {
       atFence.clear();
       deferred.clear();
     }
-    account.close();
+    // An evicted account counts until the worker has let go of its buffers.
+    if (account.isOpen()) {
+      account.close();
+    }
     listener.forget(this);
     lost.forEach(reply -> reply.sent().completeExceptionally(gone()));
   }

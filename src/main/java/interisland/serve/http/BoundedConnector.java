@@ -50,6 +50,7 @@ final class BoundedConnector extends ServerConnector {
   protected void onEndPointOpened(EndPoint socket) {
     super.onEndPointOpened(socket);
     count((MeteredEndPoint) socket, 0);
+    ((MeteredEndPoint) socket).charge();
   }
 
   @Override
@@ -57,8 +58,11 @@ final class BoundedConnector extends ServerConnector {
     synchronized (idle) {
       idle.values().forEach(sockets -> sockets.remove(socket));
     }
-    ((MeteredEndPoint) socket).account.close();
     super.onEndPointClosed(socket);
+  }
+
+  void keyShown(MeteredEndPoint socket) {
+    budget.keyShown(socket.account);
   }
 
   /** Notes that calls have been admitted on a connection, or with a negative number ended. */
@@ -67,7 +71,8 @@ final class BoundedConnector extends ServerConnector {
     synchronized (idle) {
       idle.values().forEach(sockets -> sockets.remove(socket));
       if (socket.count(change) == 0 && socket.isOpen()) {
-        var alike = idle.computeIfAbsent(socket.account.standing(), _ -> new LinkedHashSet<>());
+        var alike =
+            idle.computeIfAbsent(budget.standing(socket.account), _ -> new LinkedHashSet<>());
         alike.add(socket);
         oldest = alike.size() > MAX_IDLE ? alike.removeFirst() : null;
       }

@@ -4,6 +4,7 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import java.net.InetAddress;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.Request;
@@ -34,7 +36,7 @@ class PresenceTest {
     BoundedConnector port =
         new BoundedConnector(
             server,
-            new ConnectionBudget(1 << 20),
+            new ConnectionBudget(HeapBudget.PROCESS, 1 << 20),
             new Access(List.of(), List.of(), Access.PRIVATE_NETWORKS),
             new Http1(new HttpConfiguration()));
     port.setHost(InetAddress.getLoopbackAddress().getHostAddress());
@@ -72,6 +74,17 @@ class PresenceTest {
     new Presence(request).look();
     assertThat(socket.getIdleFor())
         .isLessThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - before));
+  }
+
+  @Test
+  void theSelectorsKeyDoesNotKeepAClosedConnection() throws Exception {
+    send("/");
+    MeteredEndPoint socket = MeteredEndPoint.of(calls.take().request());
+    var selector = server.getContainedBeans(ManagedSelector.class).iterator().next().getSelector();
+    var key = socket.getChannel().keyFor(selector);
+    assertThat(key.attachment()).isSameAs(socket);
+    socket.close();
+    assertThat(key.attachment()).isNull();
   }
 
   @Test
