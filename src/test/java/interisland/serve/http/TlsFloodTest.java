@@ -49,7 +49,7 @@ class TlsFloodTest {
             Optional.of(PeerCredentials.generate("test").context()),
             new Access(List.of(), List.of(), List.of()),
             List.of(),
-            new HeapBudget(24L * SHARE_KIB << 10))) {
+            new HeapBudget((24L * SHARE_KIB) << 10))) {
       while (sockets.size() < 300) {
         sockets.add(new Socket(server.address().getAddress(), server.address().getPort()));
         sockets.getLast().getOutputStream().write(hello.array(), 0, sent);
