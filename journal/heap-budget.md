@@ -26,12 +26,12 @@ An idle gateway has 13, and an idle relay 6.
 | port | with the charges alone | at the end |
 |---|---|---|
 | DNS over UDP; the fence | 13; 13 | not run |
-| DNS over TCP; over TLS | 54; 55 | not run |
+| DNS over TCP; over TLS | 54; 55 | 59; 51 |
 | peers | 19 | not run |
 | link UDP; TCPCL; STCP | 16; 15; 16 | not run |
 | HTTPS, silent connections | 33 | 17 |
 | HTTPS, one byte each | out of memory | 21 |
-| all of a gateway's ports at once | out of memory | 54 |
+| all of a gateway's ports at once | out of memory | 54, and 61 in a second run |
 | a relay's HTTP, unfinished headers | 88 | 12 |
 | all of a relay's ports at once | out of memory | 15 |
 | a station | not run | 4 |
