@@ -204,6 +204,15 @@ final class Explanation {
           "It may belong to a site that joined after this island's backup.",
           "See the alarm `awaits-joins` in `interisland status`.");
     }
+    if (Misses.awaitsCuts(zones, anchor)) {
+      return new Verdict(
+          "The zone here lacks it, but "
+              + origin
+              + " may have a zone in between that is not known here yet.",
+          "Wait for the link to "
+              + origin
+              + ". If the suffix is moving or closed there, finish the move or publish it.");
+    }
     if (Misses.isAwaited(zones, anchor) && isOfUnknownSite(anchor)) {
       return new Verdict(
           "It may belong to a site that is not known here, so " + origin + " is asked first.",

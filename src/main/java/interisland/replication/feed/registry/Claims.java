@@ -1,5 +1,6 @@
 package interisland.replication.feed.registry;
 
+import interisland.base.health.AlarmKind;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
@@ -273,7 +274,22 @@ public final class Claims {
     }
     // A long list's deeds are known before its zones are.
     boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
-    if (entering || !speaksFor(feed, name) || isInDisputedZone(feed, name)) {
+    if (entering || !speaksFor(feed, name)) {
+      return Claim.awaited(name, holder);
+    }
+    Deed rival = rivalAbove(feed, name);
+    if (rival != null) {
+      // After a move, the origin's next list ends the difference.
+      if (rival.since() == 0 && !isAwaitedFromAnother(before, name)) {
+        context
+            .replica()
+            .alarms()
+            .report(
+                AlarmKind.FOREIGN_ZONE,
+                holder,
+                "it has the names of %s in a zone under %s, which is not its suffix here"
+                    .formatted(name, rival.suffix()));
+      }
       return Claim.awaited(name, holder);
     }
     // One mark stands for all that is closed below it.
@@ -286,14 +302,15 @@ public final class Claims {
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
   }
 
-  /** Whether the origin's list puts a name of its own in a zone that is another island's here. */
-  private boolean isInDisputedZone(Feed feed, Name name) {
-    Listing around = Deeds.nearest(name, feed.catalog::get);
+  /** Another island's deed, if the origin's list puts a name of its own in a zone under that. */
+  private @Nullable Deed rivalAbove(Feed feed, Name name) {
     ListedDeeds listed = feed.deeds.get();
-    return around != null
-        && listed != null
-        && !listed.entries().containsKey(name)
-        && !feed.origin.equals(registry.tenures.deeds().holder(around.apex()));
+    Listing around =
+        listed == null || listed.entries().containsKey(name)
+            ? null
+            : Deeds.nearest(name, feed.catalog::get);
+    Deed deed = around == null ? null : registry.tenures.deeds().of(around.apex());
+    return deed == null || deed.holder().equals(feed.origin) ? null : deed;
   }
 
   /**

@@ -228,8 +228,8 @@ final class ReplyReader {
             origin,
             new ReplySection(section.apex(), false, section.items(), new ReplySection.Gone()));
       } else if (section.end() instanceof Seal seal) {
-        if (zone == null && !section.items().isEmpty()) {
-          noteCut(origin, section, reply); // the seal may be refused
+        if (zone == null || !zone.whole()) {
+          noteCut(origin, section, reply); // even if the seal is refused
         }
         // A digest counts every late reply that was written, so it waits for them.
         Seal checked =
@@ -240,8 +240,7 @@ final class ReplyReader {
             section,
             checked,
             reply.current() ? ZoneInfo.WITH_REPLIES : confirmedAt,
-            aheadMs,
-            reply.time());
+            aheadMs);
       } else {
         if (zone != null) {
           lists.toldGone(origin.island, section.apex(), reply.time());
@@ -323,8 +322,7 @@ final class ReplyReader {
             && !lists.mayPrecedeDeed(section.apex(), reply.time())
             && origin.backlog.answered() == 0
             && section.items().stream().anyMatch(item -> item.verdict() != null)
-            && (wasNeverIts(origin, section.apex())
-                || section.items().stream().noneMatch(item -> isStillIts(origin, item.name()))))) {
+            && section.items().stream().noneMatch(item -> isStillIts(origin, item.name())))) {
       replica
           .alarms()
           .report(
@@ -340,11 +338,6 @@ final class ReplyReader {
     return Leftovers.speaksFor(origin, zones, name)
         && (zones.get(name) != null
             || reply.sections().stream().anyMatch(section -> section.apex().equals(name)));
-  }
-
-  private boolean wasNeverIts(Origin origin, Name apex) {
-    Claim claim = replica.zones().snapshot().claim(apex);
-    return claim != null && !claim.island().equals(origin.island) && !lists.mayPrecedeDeed(apex, 0);
   }
 
   private boolean isStillIts(Origin origin, Name name) {
@@ -363,8 +356,7 @@ final class ReplyReader {
    * Takes a zone's seal. The origin's clock, which also dates its primary's confirmation, is at
    * least {@code aheadMs} ahead.
    */
-  private void seal(
-      Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs, long writtenAt) {
+  private void seal(Origin origin, ReplySection last, Seal seal, long confirmedAt, long aheadMs) {
     Name apex = last.apex();
     ZoneEditor editor = replica.zones();
     Zone known = editor.snapshot().get(apex);
@@ -436,7 +428,7 @@ final class ReplyReader {
     if (zone.info().withheld() && !behind) {
       listener.zoneChanged(apex);
     }
-    lists.toldOf(origin.island, apex, writtenAt);
+
     if (seal.last()) {
       recovery.dropIfUnknown(requireNonNull(editor.snapshot().get(apex))); // if no list will come
     }

@@ -126,9 +126,11 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
     return new ReplySection(apex, false, List.of(), null);
   }
 
-  /** Whether a section that has no end shows that its zone exists. */
+  /** Whether the section shows that its zone exists. */
   public boolean showsCut() {
-    return items.isEmpty() || items.stream().anyMatch(item -> item.verdict() != null);
+    return end == null
+        ? items.isEmpty() || items.stream().anyMatch(item -> item.verdict() != null)
+        : end instanceof Seal;
   }
 
   public boolean isBorder() {
