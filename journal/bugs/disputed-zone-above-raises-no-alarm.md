@@ -1,11 +1,11 @@
-# A real disagreement about a suffix can raise no `foreign-zone`
+# A name in a disputed zone was refused, with no alarm
 
-Found by the independent check of the fixes to restores and loads, on real processes. **Open.** Version 0.3.0 raises the alarm.
+Found by the independent check of the fixes to restores and loads. It is KW22.
 
-**How it shows.** Mars believes that `earth.` is Luna's, and that Earth has only a suffix below it. Earth answers a miss under that suffix from its zone `earth.`. Mars refuses the lookup, and raises no alarm.
+**Cause.** [The fix of K103](k103-move-raises-foreign-zone.md) excuses a reply about a name that is still the sender's, since a reply that crosses a move looks the same.
 
-**Cause.** [The fix of K103](k103-move-raises-foreign-zone.md) excuses a section about a name that is still the sender's, since a reply that crosses a move looks the same. With that excuse taken out, the test below passes.
+**Fix.** The origin's list shows the dispute, so the claim is awaited. The alarm is raised if the suffix above has never moved.
 
-**Why the fix stays.** The false alarm followed ordinary moves, and this needs directories that disagree. To tell them apart, the excuse would have to end once the old origin has heard of the move. That was not built.
+**Test.** `ForeignZoneTest.soDoesANameThatTheDisputedZoneAnswers`.
 
-**Tests.** `ForeignZoneTest.soDoesANameThatTheDisputedZoneAnswers` is expected to fail. No test had asserted that the alarm is ever raised; `anAliasIntoTheDisputedZoneRaisesTheAlarm` now does.
+**Cost.** See [the rule](../cuts.md#cost).

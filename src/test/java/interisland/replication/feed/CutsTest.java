@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
@@ -220,6 +221,17 @@ class CutsTest {
 
     neverDenies(earth, WWW, 5000);
     assertThat(earth.island.feeds.isAwaited(Name.of(FARM))).isTrue();
+  }
+
+  @Test
+  @KnownBug("wildcard-answers-for-unknown-zone")
+  void aLocalWildcardDoesNotAnswerForAnUnheardZoneBelow() {
+    cutOff.add("mars");
+    earth.add(FARM, NAMES);
+    mars.addLocal(EARTH, List.of("*.earth."));
+    assertThat(mars.status(WWW))
+        .as("wildcard-answers-for-unknown-zone")
+        .isEqualTo(Answer.Status.MISS);
   }
 
   /** Has Mars hold many names that one wildcard answers. */

@@ -1,0 +1,11 @@
+# A new local zone denied an unknown site
+
+Found by the independent check of zones and names, on real processes, with the script `new_local_zone_denies_unknown_site.py`. It is KW12.
+
+**Cause.** The sites below were asked for, but not awaited.
+
+**Fix.** The site also asks for the area's wildcard, and denies nothing until that is answered.
+
+**Test.** `UnknownSitesTest.aNewLocalZoneDeniesNothingUntilItsSitesAreKnown`.
+
+**Cost.** See [the rule](../cuts.md#cost).
