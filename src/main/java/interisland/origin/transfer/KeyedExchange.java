@@ -22,6 +22,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,7 @@ import org.xbill.DNS.Header;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIGRecord;
 import org.xbill.DNS.Type;
 
 /**
@@ -49,7 +51,7 @@ public final class KeyedExchange implements SignedRequests {
 
   /** Applies an RFC 2136 message, as {@link Updater#update} does. */
   public interface Updates {
-    CompletableFuture<Integer> update(Message message, long connection);
+    CompletableFuture<Integer> update(Message message, long connection, BooleanSupplier inTime);
   }
 
   private final Access access;
@@ -217,12 +219,20 @@ public final class KeyedExchange implements SignedRequests {
     }
     request.require(Right.UPDATE);
     return updater
-        .update(request.message(), connection(request.replies()))
+        .update(
+            request.message(),
+            connection(request.replies()),
+            () -> isInTime(request.message().getTSIG()))
         .handleAsync(
             (rcode, failure) ->
                 failure == null ? request.reply(rcode) : updateFailed(request, failure),
             loop)
         .thenCompose(sent -> sent);
+  }
+
+  private boolean isInTime(TSIGRecord signature) {
+    return clock.instant().getEpochSecond()
+        <= signature.getTimeSigned().plus(signature.getFudge()).getEpochSecond();
   }
 
   private long connection(Replies replies) {

@@ -117,10 +117,28 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
 
   /**
    * Whether the rcode that this update got before is true of the draft too. NOERROR is, if its
-   * edits still stand.
+   * edits still stand, and so does each prerequisite that they cannot have ended.
    */
   boolean bearsOut(int rcode, Draft draft) {
-    return rcode == Rcode.NOERROR ? over(draft).changesNothing() : check(draft) == rcode;
+    if (rcode != Rcode.NOERROR) {
+      return check(draft) == rcode;
+    }
+    List<Item> untouched = prerequisites.stream().filter(item -> !mayAlter(item.record())).toList();
+    return new DynamicUpdate(zone, untouched, updates).check(draft) == Rcode.NOERROR
+        && over(draft).changesNothing();
+  }
+
+  /** Whether the edits bear on what a prerequisite tests. Any edit moves the SOA's serial. */
+  private boolean mayAlter(Rr tested) {
+    return updates.stream()
+        .map(Item::record)
+        .anyMatch(
+            edit ->
+                tested.type() == Type.SOA
+                    || (edit.owner().equals(tested.owner())
+                        && (edit.type() == tested.type()
+                            || edit.type() == Type.ANY
+                            || tested.type() == Type.ANY)));
   }
 
   private int check(Draft draft) {

@@ -28,26 +28,32 @@ final class Receipts {
   private static final int RECEIPTS = 4;
   private static final int MAC_BYTES = 16;
 
+  /** The start of a row, which means nothing. */
+  private static final int UNUSED_BYTES = 8;
+
   /**
    * Extra time to keep a receipt, as elapsed time is coarse and a repeat may wait to be proposed.
    */
   private static final Duration MARGIN = Duration.ofMinutes(5);
 
+  /** How long a request may take from its gateway to the log. It is well within the margin. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
+
   /**
    * What a request's receipt is made from.
    *
    * @param minute when its signature ends, by its client's clock
-   * @param connection see {@link Updater#update}
+   * @param deadline the elapsed time after which the lack of a receipt proves nothing
    * @param keepMs in elapsed time, which no clock's error moves
    */
-  record Stub(long minute, byte[] mac, long connection, long keepMs) {
+  record Stub(long minute, byte[] mac, long deadline, long keepMs) {
     /** A signature is accepted from one fudge before its time until one after. */
-    static Stub of(TSIGRecord signature, long connection, MissionClock clock) {
+    static Stub of(TSIGRecord signature, MissionClock clock) {
       Duration fudge = signature.getFudge();
       return new Stub(
           signature.getTimeSigned().plus(fudge).getEpochSecond() / 60,
           Arrays.copyOf(signature.getSignature(), MAC_BYTES),
-          connection,
+          clock.elapsed() + clock.during(LONGEST_WAIT.toMillis()),
           clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()));
     }
 
@@ -56,7 +62,7 @@ final class Receipts {
     }
 
     void write(ByteWriter out) {
-      out.varint(minute).raw(mac).u64(connection).varint(keepMs);
+      out.varint(minute).raw(mac).u64(deadline).varint(keepMs);
     }
   }
 
@@ -83,24 +89,19 @@ final class Receipts {
   }
 
   /**
-   * Gives the request's first result, an rcode or a refusal, and applies it only if it has none. No
-   * client resends on one TCP connection, so the same bytes on the first request's connection are a
-   * new update. Elsewhere they may be either: a client that makes one change twice in a second,
-   * with one message ID, signs the same bytes, and may send them at any time. So they get the first
-   * rcode only if that is still true.
+   * Gives the request's first result, an rcode or a refusal, and applies it only if it has none and
+   * is in time. The same bytes may be a repeat or a new update, even on one connection: a client
+   * that makes one change twice in a second, with one message ID, signs the same bytes, and may
+   * send them at any time. So they get the first rcode only if that is still true.
    */
   Object once(Stub stub, Supplier<Object> apply, IntPredicate stillTrue) {
     byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();
     byte[] row = replica.store().probe(key);
     if (row == null) {
-      return keep(key, stub, apply.get());
+      return replica.elapsed() > stub.deadline() ? tooLate() : keep(key, stub, apply.get());
     }
     ByteReader in = new ByteReader(row);
-    long connection = in.u64();
-    if (connection != Updater.NO_CONNECTION && connection == stub.connection()) {
-      return keep(key, stub, apply.get());
-    }
-
+    var _ = in.raw(UNUSED_BYTES);
     Object first =
         in.remaining() == 0
             ? Rcode.NOERROR
@@ -113,8 +114,13 @@ final class Receipts {
         "the same signed bytes came before, and were not applied again; if this is a new update, give it another message ID");
   }
 
+  /** It leaves the outcome open, as the same bytes may have been applied long ago. */
+  static Refusal tooLate() {
+    return new Refusal(Refusal.Reason.UNAVAILABLE, "the update waited too long at this gateway");
+  }
+
   private Object keep(byte[] key, Stub stub, Object result) {
-    ByteWriter receipt = new ByteWriter().u64(stub.connection());
+    ByteWriter receipt = new ByteWriter().raw(new byte[UNUSED_BYTES]);
     if (!result.equals(Rcode.NOERROR)) {
       receipt.raw(Cbor.encode(Outcome.of(result)));
     }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
@@ -161,8 +162,10 @@ public final class Updater {
    * request that the island has taken before gets its first outcome again.
    *
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
+   * @param inTime whether its signature, if it has one, would still be accepted
    */
-  public CompletableFuture<Integer> update(Message message, long connection) {
+  public CompletableFuture<Integer> update(
+      Message message, long connection, BooleanSupplier inTime) {
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
       return CompletableFuture.completedFuture(rcode);
@@ -184,8 +187,11 @@ public final class Updater {
     }
     ByteWriter out = new ByteWriter();
     if (message.getTSIG() != null) {
-      Receipts.Stub.of(message.getTSIG(), connection, replica.clock())
-          .write(out.u8(Requests.SIGNED));
+      Receipts.Stub.of(message.getTSIG(), replica.clock()).write(out.u8(Requests.SIGNED));
+      // Asked only once the deadline is set, so that no pause falls between the two tests.
+      if (!inTime.getAsBoolean()) {
+        return CompletableFuture.failedFuture(Receipts.tooLate());
+      }
     } else {
       out.u8(Requests.DYNAMIC);
     }

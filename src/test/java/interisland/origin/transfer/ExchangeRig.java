@@ -51,7 +51,7 @@ final class ExchangeRig {
   final LocalReplica replica =
       new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
-  KeyedExchange.Updates updater = (_, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
+  KeyedExchange.Updates updater = (_, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final Transfers transfers =
       new Transfers(
           replica,
@@ -74,7 +74,7 @@ final class ExchangeRig {
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
           (_, _) -> false,
-          (message, connection) -> updater.update(message, connection),
+          (message, connection, inTime) -> updater.update(message, connection, inTime),
           transfers,
           Notifications.NONE,
           loop,

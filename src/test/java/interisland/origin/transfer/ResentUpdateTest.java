@@ -1,6 +1,7 @@
 package interisland.origin.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
@@ -127,17 +128,51 @@ class ResentUpdateTest {
   }
 
   @Test
-  void theSameBytesAreANewUpdateOnlyOnTheirFirstConnection() throws IOException {
+  void aRepeatOnAForwardersConnectionUndoesNothing() throws IOException {
     byte[] first = moveTo(1);
-    Client own = new Client();
-    Client other = new Client();
-    send(first, own);
-    send(moveTo(2), own);
-    send(first, other);
-    send(first, other);
+    Client forwarder = new Client();
+    send(first, forwarder);
+    assertThat(send(first, forwarder)).isEqualTo(Rcode.NOERROR);
+    send(moveTo(2), forwarder);
+    assertThat(send(first, new Client())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(send(first, forwarder)).isEqualTo(Rcode.SERVFAIL);
     assertThat(printer()).containsExactly(address(2));
-    send(first, own);
-    assertThat(printer()).containsExactly(address(1));
+  }
+
+  @Test
+  void aRepeatDoesNotConfirmAPrerequisiteThatAnotherUpdateEnded() throws IOException {
+    byte[] test = signed(update -> update.absent(PRINTER.toDnsjava()));
+    byte[] guarded =
+        signed(
+            update -> {
+              update.absent(PRINTER.toDnsjava());
+              update.add(record("a.earth. 1 TXT x"));
+            });
+    for (int round = 0; round < 2; round++) {
+      assertThat(List.of(send(test, udp()), send(guarded, udp()))).containsOnly(Rcode.NOERROR);
+    }
+    send(moveTo(1), udp());
+    assertThat(List.of(send(test, udp()), send(guarded, udp()))).containsOnly(Rcode.SERVFAIL);
+  }
+
+  @Test
+  void aRepeatThatOutwaitsItsReceiptIsNotApplied() throws IOException {
+    byte[] first = moveTo(1);
+    send(first, udp());
+    send(moveTo(2), udp());
+    var paused =
+        rig.updater.update(
+            new Message(first),
+            Updater.NO_CONNECTION,
+            () -> {
+              rig.now = Duration.ofMinutes(16).toMillis();
+              unsignedUpdate();
+              return true;
+            });
+    assertThatThrownBy(() -> rig.replica.await(paused)).hasMessageContaining("too long");
+    var expired = rig.updater.update(new Message(first), Updater.NO_CONNECTION, () -> false);
+    assertThatThrownBy(() -> rig.replica.await(expired)).hasMessageContaining("too long");
+    assertThat(printer()).containsExactly(address(2));
   }
 
   @Test
@@ -154,7 +189,8 @@ class ResentUpdateTest {
 
   private void unsignedUpdate() {
     rig.replica.await(
-        rig.updater.update(new Update(ExchangeRig.EARTH.toDnsjava()), Updater.NO_CONNECTION));
+        rig.updater.update(
+            new Update(ExchangeRig.EARTH.toDnsjava()), Updater.NO_CONNECTION, () -> true));
   }
 
   private List<Page.Row> rows() {

@@ -314,14 +314,18 @@ class UpdaterTest {
     assertThat(rcode).isEqualTo(Rcode.NOERROR);
     assertThat(at("www.earth.")).isEmpty();
     assertThatThrownBy(
-            () -> replica.await(updater.update(new Update(name("mars.")), Updater.NO_CONNECTION)))
+            () ->
+                replica.await(
+                    updater.update(new Update(name("mars.")), Updater.NO_CONNECTION, () -> true)))
         .hasMessageContaining("there is no zone mars.")
         .satisfies(refusedAs(Refusal.Reason.NOT_FOUND));
     assertThatThrownBy(
-            () -> replica.await(updater.update(new Update(name("luna.")), Updater.NO_CONNECTION)))
+            () ->
+                replica.await(
+                    updater.update(new Update(name("luna.")), Updater.NO_CONNECTION, () -> true)))
         .hasMessageContaining("belongs to the island luna")
         .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
-    assertThat(replica.await(updater.update(new Message(), Updater.NO_CONNECTION)))
+    assertThat(replica.await(updater.update(new Message(), Updater.NO_CONNECTION, () -> true)))
         .isEqualTo(Rcode.FORMERR);
   }
 
@@ -355,7 +359,7 @@ class UpdaterTest {
       Update update = new Update(name("earth."));
       update.present(name(i == 0 ? "earth." : "h" + (i - 1) + ".earth."));
       update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
-      results.add(updater.update(update, Updater.NO_CONNECTION));
+      results.add(updater.update(update, Updater.NO_CONNECTION, () -> true));
     }
     assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
     assertThat(Serials.of(zone().soa())).isEqualTo(1001);
@@ -373,7 +377,8 @@ class UpdaterTest {
     Update update = new Update(name("earth."));
     filling.accept(update);
     try {
-      return replica.await(updater.update(new Message(update.toWire()), Updater.NO_CONNECTION));
+      return replica.await(
+          updater.update(new Message(update.toWire()), Updater.NO_CONNECTION, () -> true));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -411,12 +416,12 @@ class UpdaterTest {
     var large = updater.apply(List.of(large("a")));
     awaitBusy();
     Name wrap = Name.of("wrap.");
-    var first = updater.update(adding("earth.", "host.earth. 1 A 1.1.1.1"), 7);
-    var second = updater.update(adding("wrap.", "alias.wrap. 1 CNAME host.earth."), 7);
+    var first = updater.update(adding("earth.", "host.earth. 1 A 1.1.1.1"), 7, () -> true);
+    var second = updater.update(adding("wrap.", "alias.wrap. 1 CNAME host.earth."), 7, () -> true);
     Transaction other =
         new Transaction(wrap, List.of(), List.of(RecordText.parse("b.wrap. 1 TXT x")));
     var bothZones = updater.apply(List.of(add(SECOND), other));
-    replica.await(updater.update(adding("wrap.", "a.wrap. 1 TXT x"), 8));
+    replica.await(updater.update(adding("wrap.", "a.wrap. 1 TXT x"), 8, () -> true));
     assertThat(apply(other).count()).isOne();
     assertThat(List.of(large, first, second, bothZones)).noneMatch(CompletableFuture::isDone);
     replica.await(second);
