@@ -110,6 +110,10 @@ public final class ZoneUpload {
           builder.add(Rr.read(records).canonical());
         }
       }
+      // Only at the body's end does the call learn whether its client still waits.
+      if (in.read() >= 0) {
+        throw new MalformedException("bytes follow its end");
+      }
     } catch (MalformedException | EOFException e) {
       throw new Refusal(Refusal.Reason.INVALID, "the body is not a whole zone: " + e);
     }

@@ -188,6 +188,29 @@ public final class Call implements AutoCloseable {
     return body.stream();
   }
 
+  /**
+   * Refuses a change whose client has given up. It may have made the change elsewhere since, and
+   * later ones that this would undo.
+   */
+  void requireClient() {
+    if (body.hasBrokenOff()) {
+      throw Refusal.invalid("the body broke off");
+    }
+    if (presence.hasLeft()) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the client closed its connection; keep it open until the reply has come");
+    }
+  }
+
+  /**
+   * Does {@link #requireClient} now, and again at the body's end, behind which a close may wait.
+   */
+  void requireClientThroughBody() {
+    requireClient();
+    body.atEnd(this::requireClient);
+  }
+
   public boolean hasBody() {
     return body.isAnnounced();
   }

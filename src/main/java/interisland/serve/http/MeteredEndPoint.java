@@ -155,11 +155,19 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
     synchronized (ahead) {
       ahead.compact();
       try {
-        return getChannel().read(ahead) < 0;
+        int read;
+        do {
+          read = getChannel().read(ahead);
+        } while (read > 0);
+        return read < 0;
       } catch (IOException reset) {
         return true;
       } finally {
         ahead.flip();
+        // Over HTTP/2 Jetty may already be waiting for these bytes.
+        if (ahead.hasRemaining() && isFillInterested()) {
+          CallThreads.startVirtual(getFillInterest()::fillable);
+        }
       }
     }
   }

@@ -35,4 +35,10 @@ final class Presence {
     }
     there = socket.isOpen() && stream != null && !stream.isResetOrFailed();
   }
+
+  /** Looks now, and also sees the end of an HTTP/2 connection that Jetty has yet to read. */
+  boolean hasLeft() {
+    look();
+    return !there || MeteredEndPoint.of(request).hasInputEnded();
+  }
 }

@@ -28,6 +28,8 @@ final class RequestBody {
   private final Caller caller;
   private final Budget.Share share;
   private @Nullable InputStream body;
+  private Runnable atEnd = () -> {};
+  private boolean brokenOff;
 
   RequestBody(Request request, Caller caller, Budget.Share share) {
     this.request = request;
@@ -35,21 +37,38 @@ final class RequestBody {
     this.share = share;
   }
 
+  /** Has a reader that meets the body's end run this check first. */
+  void atEnd(Runnable check) {
+    atEnd = check;
+  }
+
+  /** Whether a read has failed, by silence or a lost connection. */
+  boolean hasBrokenOff() {
+    return brokenOff;
+  }
+
   /** See {@link Call#body}. */
   InputStream stream() {
     return new FilterInputStream(rawBody()) {
       @Override
       public int read() throws IOException {
-        return ifUnrevoked(in.read());
+        byte[] one = new byte[1];
+        return readNBytes(one, 0, 1) == 0 ? -1 : Byte.toUnsignedInt(one[0]);
       }
 
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
-        return ifUnrevoked(in.read(bytes, offset, length));
-      }
-
-      private int ifUnrevoked(int read) {
+        int read;
+        try {
+          read = in.read(bytes, offset, length);
+        } catch (IOException e) {
+          brokenOff = true;
+          throw e;
+        }
         caller.requireUnrevoked();
+        if (read < 0) {
+          atEnd.run();
+        }
         return read;
       }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.eclipse.jetty.http.HttpMethod;
 
 /** Finds a call's handler. It is filled before the server starts, and only read afterwards. */
 public final class Router {
@@ -69,6 +70,9 @@ public final class Router {
     } else {
       if (path.startsWith(ORDERS)) {
         call.parameters().allowOnly(route.parameters());
+        if (!HttpMethod.GET.is(call.method()) && !HttpMethod.HEAD.is(call.method())) {
+          call.requireClientThroughBody();
+        }
       }
       route.handler().handle(call);
     }

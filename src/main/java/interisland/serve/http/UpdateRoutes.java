@@ -139,9 +139,10 @@ public final class UpdateRoutes implements RouteGroup {
     private void handOver() {
       awaitSaved();
       if (!batch.isEmpty()) {
-        // Lines may have waited here since before their token was revoked.
+        // Lines may have waited here since before their token was revoked, or their client left.
         faultLine = batchLines.getFirst();
         var _ = call.grant();
+        call.requireClient();
         saving = updater.apply(batch);
         savingLines = batchLines;
         savingHeld = batchHeld;

@@ -60,6 +60,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
 
   final Access access;
   final ApiServer server;
+  final UpdateRoutes updateRoutes;
   final TicketIssuer desk;
   final Tickets tickets;
   volatile boolean current = true;
@@ -98,6 +99,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
     List<Token> tokens =
         List.of(new Token(TOKEN, Grant.everything("all")), new Token(NARROW_TOKEN, narrow));
     access = new Access(tokens, List.of(), networks);
+    updateRoutes = new UpdateRoutes(new Updater(updates, this));
     server =
         new ApiServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -106,7 +108,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
             List.of(
                 new LookupRoutes(
                     state, this, desk, new TicketReader(tickets, this), partials.usage()),
-                new UpdateRoutes(new Updater(updates, this)),
+                updateRoutes,
                 new StatusRoutes(
                     "mars-1",
                     state,

@@ -1,0 +1,77 @@
+package interisland.serve.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.access.Access;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes whose client had given up before the node read them. */
+class AbandonedCallTest {
+  private static final String LINES =
+      "{\"zone\":\"mars\",\"add\":[\"a.mars. 60 A 192.0.2.2\"]}\n".repeat(400);
+
+  @TempDir Path folder;
+  private final AtomicBoolean carriedOut = new AtomicBoolean();
+
+  /** The request and its end wait in the backlog, as at a paused node. */
+  private String abandon(String path, String body, int missing) throws IOException {
+    InetAddress local = InetAddress.getLoopbackAddress();
+    RouteGroup orders =
+        router ->
+            router.post(
+                "/v1/admin/order",
+                call -> {
+                  if (call.hasBody()) {
+                    var _ = call.bytes(1 << 20);
+                  }
+                  carriedOut.set(true);
+                  call.json(200, List.of());
+                });
+    try (LiveIsland island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
+        var port = ApiServer.listen(new InetSocketAddress(local, 0));
+        Socket client = new Socket(local, port.socket().getLocalPort())) {
+      String request =
+          "POST %s HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(path, LiveIsland.TOKEN, body.length() + missing, body);
+      client.getOutputStream().write(request.getBytes(UTF_8));
+      client.shutdownOutput();
+      try (var _ =
+          new ApiServer(
+              port, Optional.empty(), island.access, List.of(orders, island.updateRoutes))) {
+        return new String(client.getInputStream().readAllBytes(), UTF_8);
+      }
+    }
+  }
+
+  @Test
+  void anOrderIsNotCarriedOut() throws IOException {
+    assertThat(abandon("/v1/admin/order", "", 0)).contains("closed its connection");
+    assertThat(carriedOut).isFalse();
+  }
+
+  @Test
+  void norIsOneWithALongBody() throws IOException {
+    assertThat(abandon("/v1/admin/order", LINES, 0)).contains("closed its connection");
+    assertThat(carriedOut).isFalse();
+  }
+
+  @Test
+  void updatesAreNotApplied() throws IOException {
+    assertThat(abandon(UpdateRoutes.PATH, LINES, 0)).contains("\"applied\":0");
+  }
+
+  @Test
+  void unsavedLinesAreDroppedWhenTheBodyBreaksOff() throws IOException {
+    assertThat(abandon(UpdateRoutes.PATH, LINES, 9)).contains("broke off", "\"applied\":0");
+  }
+}
