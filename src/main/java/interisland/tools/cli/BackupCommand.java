@@ -1,9 +1,6 @@
 package interisland.tools.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.health.Refusal;
-import interisland.base.store.Folders;
 import interisland.node.recovery.BackupFile;
 import interisland.node.recovery.CeilingRoutes;
 import interisland.node.recovery.RecoveryRoutes;
@@ -14,7 +11,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -95,33 +91,27 @@ final class BackupCommand implements Callable<Integer> {
     return island.post(path, new byte[0]).body().path("round").asLong();
   }
 
+  private record Taken(BackupFile.Label label, long round) {}
+
   private BackupFile.Label take() throws IOException {
     ApiClient island = target.authorized();
-    Path folder = requireNonNull(file.toAbsolutePath().getParent());
-    if (!Files.isDirectory(folder) || Files.isDirectory(file)) {
-      throw new Refusal(Refusal.Reason.INVALID, file + " is not a file in a folder that exists");
+    Taken taken = BackupDraft.replace(file, draft -> download(island, draft));
+    if (supersede) {
+      var _ =
+          island.post(Order.path(CeilingRoutes.SUPERSEDED, "round", taken.round()), new byte[0]);
     }
-    // A temporary file is its owner's alone from the start.
-    Path draft = Files.createTempFile(folder, "." + file.getFileName(), ".part");
-    draft.toFile().deleteOnExit();
-    try {
-      long round = supersede ? beginSuperseding(island) : 0;
-      output.note("Waiting for a checkpoint, and copying it");
-      try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
-          InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
-        in.transferTo(Channels.newOutputStream(out));
-        out.force(true);
-      }
-      output.note("Checking the copy");
-      BackupFile.Label label = BackupFile.check(draft);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(folder);
-      if (supersede) {
-        var _ = island.post(Order.path(CeilingRoutes.SUPERSEDED, "round", round), new byte[0]);
-      }
-      return label;
-    } finally {
-      Files.deleteIfExists(draft);
+    return taken.label();
+  }
+
+  private Taken download(ApiClient island, Path draft) throws IOException {
+    long round = supersede ? beginSuperseding(island) : 0;
+    output.note("Waiting for a checkpoint, and copying it");
+    try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
+        InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
+      in.transferTo(Channels.newOutputStream(out));
+      out.force(true);
     }
+    output.note("Checking the copy");
+    return new Taken(BackupFile.check(draft), round);
   }
 }
