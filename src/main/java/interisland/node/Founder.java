@@ -138,6 +138,7 @@ public final class Founder {
                     new Refusal(
                         Refusal.Reason.INVALID,
                         config.node() + " is a relay, which needs no founding"));
+    config.requireFoundingKey();
     List<Genesis.OwnZone> zones = new ArrayList<>();
     List<Command<?>> orders = new ArrayList<>(gateway.orders());
     for (ZoneSource source : gateway.zones()) {

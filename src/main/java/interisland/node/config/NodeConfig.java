@@ -2,6 +2,7 @@ package interisland.node.config;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Refusal;
 import interisland.base.time.LabClock;
 import interisland.base.time.MissionClock;
 import interisland.base.time.SystemClock;
@@ -12,7 +13,6 @@ import interisland.federation.plan.Contact;
 import interisland.federation.trust.PartyKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,14 +77,9 @@ public record NodeConfig(
     }
     String node = top.key("node").parsed(Labels::check);
     Secrets secrets = Secrets.read(top.key("secrets").path());
-    // A formed island keeps its keys in its state, where a rotation may have replaced these.
-    boolean formed = party.kind() == Party.Kind.ISLAND && Files.isDirectory(top.key("data").path());
-    if (!formed
-        && secrets.partyKeys().stream()
-            .noneMatch(key -> party.keys().contains(key.publicKey().text()))) {
-      throw top.key("secrets")
-          .fault(
-              "none of its party_keys is listed for " + party.name() + " in the federation file");
+    // An island keeps its keys in its state, where a rotation may have replaced these.
+    if (party.kind() != Party.Kind.ISLAND && !isAnyListed(secrets.partyKeys(), party)) {
+      throw top.key("secrets").fault(noKeyListed(party));
     }
     List<Path> sources =
         new ArrayList<>(
@@ -120,6 +115,31 @@ public record NodeConfig(
         secrets.partyKeys(),
         top.optional("lab_clock").map(NodeConfig::labClock).orElse(new SystemClock()),
         gateway);
+  }
+
+  private static boolean isAnyListed(List<PartyKey> keys, Party party) {
+    return keys.stream().anyMatch(key -> party.keys().contains(key.publicKey().text()));
+  }
+
+  private static String noKeyListed(Party party) {
+    return "none of its party_keys is listed for " + party.name() + " in the federation file";
+  }
+
+  /**
+   * Why no island can be formed with these keys. One that has rotated its key needs none of them.
+   */
+  public Optional<String> foundingFault() {
+    return isAnyListed(partyKeys, party)
+        ? Optional.empty()
+        : Optional.of("secrets: " + noKeyListed(party));
+  }
+
+  /** Refuses a config that has a {@link #foundingFault}. */
+  public void requireFoundingKey() {
+    Optional<String> fault = foundingFault();
+    if (fault.isPresent()) {
+      throw Refusal.invalid(file + ": " + fault.get());
+    }
   }
 
   private static MissionClock labClock(Section.Value value) {

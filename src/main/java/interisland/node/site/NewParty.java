@@ -1,7 +1,6 @@
 package interisland.node.site;
 
 import interisland.base.health.Refusal;
-import interisland.base.store.Folders;
 import interisland.cluster.peer.PeerCredentials;
 import interisland.dns.Name;
 import interisland.dns.access.Right;
@@ -11,9 +10,7 @@ import interisland.federation.trust.PartyKey;
 import interisland.federation.trust.PublicPartyKey;
 import interisland.node.config.Secrets;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -64,7 +61,7 @@ public record NewParty(Party entry, String secrets) {
         Stream.concat(before.partyKeys().stream(), Stream.of(key))
             .map(PartyKey::privateText)
             .toList();
-    replace(file, secrets(key).set("party_keys", all).toToml());
+    PrivateFiles.rewrite(file, secrets(key).set("party_keys", all).toToml());
     return key.publicKey();
   }
 
@@ -80,7 +77,7 @@ public record NewParty(Party entry, String secrets) {
           file + " trusts certificates of your own: replace them and island_secret by hand");
     }
     setPeerSecrets(top, "island", random);
-    replace(file, top.toToml());
+    PrivateFiles.rewrite(file, top.toToml());
   }
 
   private static void setPeerSecrets(MutableTomlTable top, String name, SecureRandom random) {
@@ -95,15 +92,6 @@ public record NewParty(Party entry, String secrets) {
         .set("certificate", peer.certificate())
         .set("key", peer.privateKey());
     top.setCommentAbove("peer_tls", "How the island's nodes know each other.");
-  }
-
-  /** A node must not use a key that a power cut could take from it. */
-  private static void replace(Path file, String text) throws IOException {
-    UserPrincipal owner = Files.getOwner(file);
-    PrivateFiles.replace(file, text);
-    Files.setOwner(file, owner);
-    Folders.sync(file);
-    Folders.sync(file.toAbsolutePath().resolveSibling("."));
   }
 
   private static Party entry(

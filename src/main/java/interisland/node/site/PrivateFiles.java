@@ -1,9 +1,14 @@
 package interisland.node.site;
 
+import interisland.base.store.Folders;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 
 /** Writes files that only their owner may read. */
 public final class PrivateFiles {
@@ -14,5 +19,35 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".draft", "");
     Files.writeString(draft, text);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * As {@link #replace}, for a file that exists or a link to one. It keeps its owner, group and
+   * mode. The text is synced first, since a node must not use a key that a power cut could take
+   * from it.
+   */
+  static void rewrite(Path given, String text) throws IOException {
+    Path file = given.toRealPath();
+    Path folder = file.resolveSibling(".");
+    PosixFileAttributes old = Files.readAttributes(file, PosixFileAttributes.class);
+    Path draft = Files.createTempFile(folder, ".draft", "");
+    try {
+      Files.writeString(draft, text);
+      PosixFileAttributeView next = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
+      try {
+        next.setGroup(old.group());
+      } catch (FileSystemException notInGroup) {
+        if (old.permissions().contains(PosixFilePermission.GROUP_READ)) {
+          throw notInGroup;
+        }
+      }
+      next.setPermissions(old.permissions());
+      next.setOwner(old.owner());
+      Folders.sync(draft);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(folder);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 }

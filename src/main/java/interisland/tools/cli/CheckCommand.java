@@ -21,9 +21,11 @@ import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
 import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
+import interisland.node.recovery.NewSiteMark;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -178,6 +180,17 @@ final class CheckCommand implements Callable<Integer> {
   }
 
   private static String node(NodeConfig config, List<String> warnings) {
+    if (!Files.isDirectory(config.data())) {
+      if (NewSiteMark.exists(config)) {
+        config.requireFoundingKey();
+      }
+      config
+          .foundingFault()
+          .ifPresent(
+              fault ->
+                  warnings.add(
+                      fault + ". That is right after a key rotation, but `form` would refuse it"));
+    }
     config
         .unaddressedNeighbours()
         .forEach(

@@ -272,6 +272,29 @@ class CommandsTest {
   }
 
   @Test
+  void renewedSecretsKeepTheirLinkAndMode() throws IOException {
+    initEarth();
+    Path file = folder.resolve("secrets.toml");
+    String before = Files.readString(file);
+    var mode = PosixFilePermissions.fromString("r--r-----");
+    Files.setPosixFilePermissions(file, mode);
+    Files.createSymbolicLink(folder.resolve("link.toml"), file);
+    run("keys renew-peers DIR/link.toml").ok();
+    assertThat(Files.readString(file)).isNotEqualTo(before);
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(mode);
+  }
+
+  @Test
+  void onlyAFoundingNeedsAListedKey() throws IOException {
+    initEarth();
+    run("init earth --dir DIR/again --number 1 --host 127.0.0.1").ok();
+    edit("earth-1.toml", "\"federation.toml\"", "\"again/federation.toml\"");
+    Files.delete(folder.resolve("earth-1.new"));
+    assertThat(run("check DIR/earth-1.toml").ok()).contains("warning: secrets: none of its");
+    assertThat(run("form DIR/earth-1.toml --new").err()).contains("none of its party_keys");
+  }
+
+  @Test
   void keysOfAnotherSiteAreRefused() throws IOException {
     initEarth();
     run("init earth --dir DIR/again --number 1 --host 127.0.0.1").ok();
