@@ -121,6 +121,13 @@ final class MemberChanges {
     } else if (voters.isEmpty()) {
       done.completeExceptionally(
           new Refusal(Refusal.Reason.UNAVAILABLE, "this node has not reached its island yet"));
+    } else if (old != null
+        && joining != null
+        && voters.stream()
+            .anyMatch(
+                stays -> !stays.equals(old) && !stays.equals(joining) && clash(stays, joining))) {
+      // The step that adds would find this too, but it may come after the removal.
+      done.completeExceptionally(new Refusal(Refusal.Reason.CONFLICT, clashOf(joining)));
     } else if (mistake != null && (note == null || note.joining().equals(old))) {
       done.completeExceptionally(mistake);
     } else {
@@ -159,6 +166,10 @@ final class MemberChanges {
   private boolean addsFirst(List<Member> voters, Member old, Member joining) {
     return voters.size() == 1
         || (isRunning(old) && !clash(old, joining) && voters.size() < Members.MAX_VOTERS);
+  }
+
+  private static String clashOf(Member joining) {
+    return "a member already has the name or address of " + joining.name();
   }
 
   private boolean clash(Member one, Member other) {
@@ -242,7 +253,7 @@ final class MemberChanges {
     }
     if (change.add()) {
       if (voters.stream().anyMatch(voter -> clash(voter, member))) {
-        return "a member already has the name or address of " + member.name();
+        return clashOf(member);
       }
       if (voters.size() == Members.MAX_VOTERS) {
         return "an island has at most " + Members.MAX_VOTERS + " members";

@@ -385,6 +385,22 @@ public class ClusterNodeTest {
   }
 
   @Test
+  void aReplacementByAnotherMembersNameRemovesNobody() {
+    Node leader = island.leader();
+    Node old = island.followers().getFirst();
+    Member stays = island.followers().getLast().member;
+    old.kill();
+    island.run(3000);
+    for (Member clashing :
+        List.of(
+            new Member(stays.name(), old.member.address()), new Member("new", stays.address()))) {
+      assertThat(refusalOf(island, leader.log.replace(old.member.name(), clashing)))
+          .hasMessageContaining("already has the name or address");
+    }
+    assertThat(island.voters()).hasSize(3);
+  }
+
+  @Test
   void aReplacementWithAMistakenNameIsRefused() {
     Node leader = island.leader();
     Member one = island.followers().getFirst().member;
