@@ -59,6 +59,10 @@ class TextTest {
   void aNameOutsideAsciiIsRefusedAndNotTakenForAnother() {
     assertThatThrownBy(() -> Name.of("bücher.lib.earth")).hasMessageContaining("xn--");
     assertThat(Name.of("b\\195\\188cher."))
-        .isEqualTo(RecordText.parse("bücher. 1 IN TXT a").owner());
+        .isEqualTo(RecordText.parse("b\\195\\188cher. 1 IN TXT bücher").owner());
+    assertThat(RecordText.parse("a. 1 CNAME b\\195\\188cher. ; bücher").data()).hasSize(9);
+    for (String text : List.of("bücher. 1 TXT a", "a. 1 CNAME bücher.", "a. 1 SRV 0 0 1 bücher.")) {
+      assertThatThrownBy(() -> RecordText.parse(text)).hasMessageContaining("xn--");
+    }
   }
 }
