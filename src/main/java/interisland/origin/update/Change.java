@@ -141,17 +141,17 @@ final class Change {
 
   /** Adds the transaction to the draft, unless it changes nothing. */
   void apply() {
-    apply(Signatures.Earlier.NOTHING);
+    apply(Signatures.Earlier.NOTHING, false);
   }
 
   /** Adds the last step of a large transaction to the draft. */
-  void apply(Signatures.Earlier earlier) {
+  void apply(Signatures.Earlier earlier, boolean firstSigned) {
     Delta delta = exact(this::judgeDname);
     if (!delta.deletes().isEmpty()
         || !delta.adds().isEmpty()
         || !soa.equals(draft.soa())
         || draft.pieces() > 0) {
-      Signatures.check(draft, soa, delta, this::standing, earlier);
+      Signatures.check(draft, soa, delta, this::standing, earlier, firstSigned);
       Rr next = Serials.with(soa, nextSerial());
       draft.apply(new Delta(next, delta.deletes(), delta.adds()));
     }
@@ -162,6 +162,11 @@ final class Change {
     Delta delta = exact(doubts::namesBelowDname);
     if (owners.values().stream().anyMatch(owned -> Admission.has(owned.records, Type.RRSIG))) {
       doubts.signedNamesEdited(apex, delta, this::standing);
+    }
+    if (Admission.isSigned(draft.at(apex))) {
+      Signatures.unsigned(apex, delta, this::standing).forEach(doubts::leftUnsigned);
+    } else if (Admission.isSigned(standing(apex))) {
+      doubts.firstSigned();
     }
     draft.applyPiece(delta.deletes(), delta.adds());
   }
@@ -257,7 +262,8 @@ final class Change {
     return vanishing.getOrDefault(parent, 0);
   }
 
-  private List<Rr> standing(Name owner) {
+  /** What a name owns after these edits. */
+  List<Rr> standing(Name owner) {
     Owned owned = owners.get(owner);
     return owned == null ? draft.at(owner) : owned.records;
   }

@@ -8,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Admission;
 import interisland.zone.journal.Draft;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,9 +51,15 @@ final class Signatures {
    *
    * @param soa has the zone's present serial unless the update gave a newer one
    * @param after what each name is to own
+   * @param firstSigned whether one of the pieces made the zone a signed one
    */
   static void check(
-      Draft draft, Rr soa, Delta edits, Function<Name, List<Rr>> after, Earlier earlier) {
+      Draft draft,
+      Rr soa,
+      Delta edits,
+      Function<Name, List<Rr>> after,
+      Earlier earlier,
+      boolean firstSigned) {
     Name apex = soa.owner();
     if ((!draft.owns(apex, Type.RRSIG) && !Admission.has(edits.adds(), Type.RRSIG))
         || after.apply(apex).stream().noneMatch(record -> Admission.covered(record) == Type.SOA)) {
@@ -72,6 +79,49 @@ final class Signatures {
     if (set != null) {
       throw broken(apex, set);
     }
+    if (!firstSigned && Admission.isSigned(draft.at(apex))) {
+      for (SetName bare : unsigned(apex, edits, after)) {
+        if (!isBelowCut(apex, bare.owner(), after)) {
+          throw broken(apex, bare);
+        }
+      }
+    }
+  }
+
+  /**
+   * The sets that the edits alter, or take a signature from, and that are left with none. Each
+   * needs one unless it {@link #isBelowCut}. At a cut only DS and NSEC are signed (RFC 4035, 2.2).
+   */
+  static List<SetName> unsigned(Name apex, Delta edits, Function<Name, List<Rr>> after) {
+    Map<Name, Set<Integer>> touched = new TreeMap<>();
+    for (Rr record : differing(edits)) {
+      touched
+          .computeIfAbsent(record.owner(), _ -> new TreeSet<>())
+          .add(record.type() == Type.RRSIG ? Admission.covered(record) : record.type());
+    }
+    List<SetName> sets = new ArrayList<>();
+    touched.forEach(
+        (owner, types) -> {
+          List<Rr> held = after.apply(owner);
+          held.forEach(record -> types.remove(Admission.covered(record)));
+          if (!owner.equals(apex) && Admission.has(held, Type.NS)) {
+            types.retainAll(Set.of(Type.DS, Type.NSEC));
+          }
+          types.stream()
+              .filter(type -> Admission.has(held, type))
+              .forEach(type -> sets.add(new SetName(owner, type)));
+        });
+    return sets;
+  }
+
+  /** Whether a name lies below a delegation, as glue does. */
+  static boolean isBelowCut(Name apex, Name owner, Function<Name, List<Rr>> after) {
+    for (Name name = owner; !name.equals(apex); name = name.parent()) {
+      if (!name.equals(owner) && Admission.has(after.apply(name), Type.NS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Map<Name, Set<Integer>> changed(Set<Rr> differing) {
@@ -115,7 +165,7 @@ final class Signatures {
   private static Refusal broken(Name apex, SetName set) {
     return new Refusal(
         Refusal.Reason.FORBIDDEN,
-        "the zone %s is signed, and this would break the signature of %s %s; sign the changed zone with a newer serial, and give it to `zone load`"
+        "the zone %s is signed, and this would break the signature of %s %s, or leave it with none; sign the changed zone with a newer serial, and give it to `zone load`"
             .formatted(apex, set.owner(), Rdata.typeName(set.type())));
   }
 }

@@ -171,6 +171,22 @@ class LargeVerdictTest {
   }
 
   @Test
+  void aSignedZoneTakesNoUnsignedSetButDelegationsAndGlue() {
+    List<String> old = List.of(signature("earth.", "SOA", 1));
+    List<String> bare =
+        List.of(SOA.formatted(2), signature("earth.", "SOA", 2), "x.a.earth. 60 A 10.0.0.1");
+    List<String> glue = join(bare, List.of("a.earth. 60 NS x.a.earth."));
+    List<Name> owners = List.of(Name.of("x.a.earth."), EARTH, Name.of("a.earth."));
+    Origin whole = new Origin(old);
+    Origin cut = new Origin(old);
+    assertThat(whole.apply(edit(old, bare)).refusal()).hasMessageContaining("x.a.earth. A");
+    assertThat(cut.applyInParts(edit(old, bare), owners, () -> {}).refusal())
+        .hasMessageContaining("x.a.earth. A");
+    assertThat(whole.apply(edit(old, glue)).refusal()).isNull();
+    assertThat(cut.applyInParts(edit(old, glue), owners, () -> {}).refusal()).isNull();
+  }
+
+  @Test
   void aDnameMayReplaceALargeSubtree() {
     List<String> hosts = hosts("host%d.d.earth. 60 A 10.0.0.1");
     Origin origin = new Origin(hosts);
