@@ -1,0 +1,13 @@
+# A forwarded retry was applied twice
+
+Script: `forwarded_retry_applies_twice`. Found by the independent check of the clients.
+
+**How it showed.** BIND forwarded both copies of a datagram over one TCP connection. The second undid another host's acknowledged update.
+
+**Cause.** `Receipts.once` assumed that no client resends on one connection, and applied equal bytes there again.
+
+**Fix.** The exception is gone. Equal bytes change nothing, wherever they come.
+
+**Test.** `ResentUpdateTest.aRepeatOnAForwardersConnectionUndoesNothing`.
+
+**Cost.** A client that adds, deletes and adds one record within a second, with one message ID, now gets SERVFAIL over TCP too.

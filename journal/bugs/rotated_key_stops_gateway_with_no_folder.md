@@ -1,0 +1,13 @@
+# A rotated key stopped a gateway with no folder
+
+Script: `rotated_key_stops_gateway_with_no_folder`. Found by the independent check of the operator's tools.
+
+**How it showed.** After a rotation and a new export, `restore` and `node` refused wherever the data folder did not exist.
+
+**Cause.** Reading a config took a missing folder for an island yet to be formed.
+
+**Fix.** Only a founding needs a listed key. `check` fails while the mark of `init` is there, and otherwise warns if there is no data folder.
+
+**Test.** `CommandsTest.onlyAFoundingNeedsAListedKey`.
+
+**Cost.** None.

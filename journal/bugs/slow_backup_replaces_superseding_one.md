@@ -1,0 +1,13 @@
+# A slow backup replaced a superseding one
+
+Script: `slow_backup_replaces_superseding_one`. Found by the independent check of the operator's tools.
+
+**How it showed.** Of two backups to one file, the older and void one was renamed last. A restore lost an update and went back in serial.
+
+**Cause.** Nothing ordered the two renames.
+
+**Fix.** Before its rename, a command deletes all other drafts for that file, so their commands fail. This covers a `--supersede` that another overtakes. A lock was rejected: one hung command would have stopped all backups.
+
+**Test.** `BackupDraftTest`.
+
+**Cost.** The slower of two overlapping commands must be run again.
