@@ -11,3 +11,5 @@ Script: `slow_backup_replaces_superseding_one`. Found by the independent check o
 **Test.** `BackupDraftTest`.
 
 **Cost.** The slower of two overlapping commands must be run again.
+
+A backup that a `--supersede` to another file overtakes is still called sound: `checks/known/overtaken_backup_is_called_sound.py`.

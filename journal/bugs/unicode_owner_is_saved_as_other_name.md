@@ -11,3 +11,5 @@ Script: `unicode_owner_is_saved_as_other_name`. Found by the independent check o
 **Test.** `TextTest.aNameOutsideAsciiIsRefusedAndNotTakenForAnother`.
 
 **Cost.** A DNS-SD name in UTF-8 must be written with escapes.
+
+The first script took "Saved 0 transactions" for an acknowledgement. The one in `checks/mended` demands a refusal and an unchanged serial.
