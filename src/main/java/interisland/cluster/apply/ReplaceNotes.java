@@ -24,6 +24,15 @@ public final class ReplaceNotes {
     return Arrays.equals(store.get(key(order)), order.encode());
   }
 
+  /** The new members of the replacements, whether or not they have been added yet. */
+  public static List<Member> newcomers(Store store) {
+    List<Member> joining = new ArrayList<>();
+    store.scanPrefix(
+        Keyspace.CONSENSUS.key(ReplicatedState.REPLACEMENTS).toBytes(),
+        (_, value) -> joining.add(((Operation.Replacing) Operation.decode(value)).joining()));
+    return joining;
+  }
+
   /** Forgets the replacements whose new member leaves, or whose old name comes back. */
   static void follow(Store store, Operation.Voters change) {
     Member member = change.changed();

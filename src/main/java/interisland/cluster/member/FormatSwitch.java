@@ -1,6 +1,8 @@
 package interisland.cluster.member;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.Store;
+import interisland.cluster.apply.ReplaceNotes;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
 import interisland.cluster.log.Operation;
@@ -22,8 +24,11 @@ final class FormatSwitch {
 
   private static final int FRESH_TICKS = 2;
 
-  /** How long to wait for each earlier voter, which may be down. */
+  /** How long to wait for each earlier voter. */
   private static final int TURN_TICKS = 60;
+
+  /** The same for one that is not heard. Its new program would have greeted its peers by then. */
+  private static final int SILENT_TURN_TICKS = 16;
 
   /** Ten minutes, in which to install a package on each gateway. */
   private static final int ALARM_TICKS = 1200;
@@ -55,7 +60,7 @@ final class FormatSwitch {
   /**
    * Tells the other voters of this node's programs.
    *
-   * @param fit whether its state is beyond doubt, and its disk has room for a checkpoint
+   * @param fit whether its state is beyond doubt, and it can write a checkpoint
    */
   void tick(List<Member> voters, boolean joined, boolean fit) {
     ticks++;
@@ -76,21 +81,29 @@ final class FormatSwitch {
     }
   }
 
-  /** As the leader. An entry that is repeated changes nothing. */
-  void proposeIfReady(RaftDriver raft) {
-    if (programs.newest() > programs.own() && unready(raft.voters()).isEmpty()) {
+  /**
+   * As the leader. It waits for a running replacement to be added, since that may lack the package.
+   * An entry that is repeated changes nothing.
+   */
+  void proposeIfReady(RaftDriver raft, Store store) {
+    List<Member> voters = raft.voters();
+    if (programs.newest() > programs.own()
+        && unready(voters).isEmpty()
+        && ReplaceNotes.newcomers(store).stream()
+            .allMatch(each -> voters.contains(each) || peers.current(each) == null)) {
       raft.append(new Operation.Switch(programs.newest()).encode());
     }
   }
 
   /** Ask at each tick, once this node has a checkpoint in the later format. */
   boolean isOwnTurn(List<Member> voters) {
-    long ahead =
+    long patience =
         voters.stream()
             .takeWhile(each -> !each.equals(self))
             .filter(each -> formatsOf(each).runs() <= programs.own())
-            .count();
-    return waitedTicks++ >= ahead * TURN_TICKS;
+            .mapToLong(each -> peers.current(each) == null ? SILENT_TURN_TICKS : TURN_TICKS)
+            .sum();
+    return waitedTicks++ >= patience;
   }
 
   private List<String> unready(List<Member> voters) {

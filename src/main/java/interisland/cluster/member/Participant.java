@@ -127,6 +127,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private @Nullable Objections objections;
 
   private boolean closed;
+  private boolean checkpointFails;
 
   /** Whether damage has been met since the folder began. */
   private boolean damagedBefore;
@@ -509,6 +510,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
           applier.published(published);
           checkpoints.add(published, logBytes);
           NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
+          checkpointFails = false;
           space.trimLog(log, raft);
         });
   }
@@ -522,6 +524,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void checkpointFailed(RuntimeException cause) {
+    checkpointFails = true;
     NodeAlarm.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
     checkpoints.failWaiters(
         cause instanceof DamagedException
@@ -583,10 +586,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private void switchIfDue(RaftDriver driver) {
-    boolean fit = astray == null && !comparer.isDisputed() && !standing.ownDiskNearlyFull();
+    boolean fit =
+        astray == null
+            && !comparer.isDisputed()
+            && !standing.ownDiskNearlyFull()
+            && !checkpointFails;
     formats.tick(driver.voters(), proposer.isCurrent(), fit);
     if (leads()) {
-      formats.proposeIfReady(driver);
+      formats.proposeIfReady(driver, applier.store());
     } else if (isAnothers(checkpoints.format()) && formats.isOwnTurn(driver.voters())) {
       handOver(checkpoints.format());
     }

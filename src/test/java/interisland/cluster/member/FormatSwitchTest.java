@@ -68,7 +68,7 @@ class FormatSwitchTest {
     Node first = island.nodes.getFirst();
     island.await("the first turn", () -> first.format == NEW, 20_000);
     first.kill();
-    island.await("the last turn", () -> island.nodes.getLast().format == NEW, 70_000);
+    island.await("the last turn", () -> island.nodes.getLast().format == NEW, 15_000);
     island.assertConverges();
     island.write(island.leader(), 1);
   }
@@ -88,6 +88,29 @@ class FormatSwitchTest {
     emptied.format = OLD;
     emptied.restartOn(new MemoryDisk());
     awaitSwitch(island);
+  }
+
+  @Test
+  void aReplacementOfTheLastOldMemberByAnotherSetsOffNoSwitch() {
+    SimulatedIsland island = new SimulatedIsland(1, 3);
+    island.assertConverges();
+    island.nodes.subList(0, 2).forEach(FormatSwitchTest::install);
+    island.run(10_000);
+    Node lost = island.nodes.getLast();
+    lost.kill();
+    island.run(5000);
+    Node spare = island.newNode();
+    spare.start();
+    island.run(5000);
+    // Readers that are slow to show the removal hold the addition back.
+    island.shown = island.leader().log.status().voters();
+    var replaced = island.leader().log.replace(lost.member.name(), spare.member);
+    island.run(3000);
+    island.shown = null;
+    assertThat(island.nodes).allMatch(node -> node.format == OLD);
+    assertThat(island.await(replaced)).contains(spare.member);
+    island.run(10_000);
+    assertThat(island.nodes).allMatch(node -> node.format == OLD);
   }
 
   private static SimulatedIsland installed(int size) {
