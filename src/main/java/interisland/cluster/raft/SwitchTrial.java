@@ -1,6 +1,7 @@
 package interisland.cluster.raft;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.Folders;
 import interisland.cluster.raft.PeerMessage.Progress;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SwitchTrial {
   /** What marks the barrier. */
   static final byte[] MARK = {'t'};
+
+  /** The part of a digest that is the output's format. The package of 0.5.0 prints this name. */
+  private static final String PACKAGE = "their packages (install the newest on each, and no more)";
 
   /** How long a member may say nothing of its trial, and how long it repeats the result. */
   private static final int SILENT_TICKS = 30;
@@ -121,8 +125,7 @@ final class SwitchTrial {
                   return checkpoints
                       .apply(position)
                       .thenCompose(conversions::convert)
-                      .thenAccept(conversions::discard)
-                      .thenApply(_ -> parts);
+                      .thenApply(converted -> finish(converted, parts));
                 },
                 around.raft())
             .whenCompleteAsync(
@@ -132,6 +135,17 @@ final class SwitchTrial {
                             ? new Progress(true, position, Progress.Step.CONVERTED, parts, "")
                             : Progress.failed(true, position, Conversions.reason(failure))),
                 around.raft());
+  }
+
+  /** Members whose packages convert to different formats must not switch together. */
+  private Map<String, Long> finish(Checkpoint converted, Map<String, Long> parts) {
+    Map<String, Long> all = new HashMap<>(parts);
+    Folders.list(converted.folder()).stream()
+        .map(file -> String.valueOf(file.getFileName()))
+        .filter(name -> name.matches("format-\\d+"))
+        .forEach(name -> all.put(PACKAGE, Long.valueOf(name.substring("format-".length()))));
+    conversions.discard(converted);
+    return all;
   }
 
   /** The converter may need the checkpoint's size for its work, and again for its output. */
@@ -215,6 +229,10 @@ final class SwitchTrial {
       }
       if (report != null && mine != null && hasPassed(report) && hasPassed(mine)) {
         Set<String> differing = differences(mine.digest(), report.digest());
+        if (differing.contains(PACKAGE)) {
+          return "%s and %s have different packages. Install the newest on every gateway"
+              .formatted(self.name(), voter.name());
+        }
         if (!differing.isEmpty()) {
           return "the states of %s and %s differ in %s. Empty the data folder of the one that is wrong, and let it catch up"
               .formatted(self.name(), voter.name(), String.join(", ", differing));
