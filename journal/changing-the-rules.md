@@ -31,6 +31,18 @@
 The package holds a third program, which shares all its libraries with the newest. Each gateway restarts once more. Updates and tickets wait from the switch until a majority runs the new program.
 A gateway that has the package and has not switched starts two programs at each start.
 
+## What the independent check's finds changed
+
+- `upgrade_with_mixed_packages_stops_island`, `replace_switches_island_unasked` and `death_in_switch_stops_updates` each have a file under `bugs/`.
+- A member whose last checkpoint failed is not ready for the switch. That was found by reading, and has no test.
+- **Left, by reading:** a member that died in the switch from 0.4 to 0.5.0, and first starts again with this package, converts to format 6 while its island has format 5. Empty its folder before it starts.
+
 ## Tests
 
 `FormatSwitchTest` kills members of islands of one, two, three and five during the switch, with a later program whose rules differ. `UpgradeFrom05IT` does it on processes, from 0.5.0 and beside a neighbour of 0.5.0, and salvages logs on both sides of a switch.
+
+## What an independent check then tried
+
+An independent check took islands of one and three from 0.5.0 node by node, with a step back, kills, link cuts and 139 open tickets, beside an island and a relay of 0.5.0. No update or ticket was lost, and no serial went back; an island of three paused its updates for 5 to 6 s, and its lookups for at most 0.2 s.
+Old, empty and copied folders, a kill of all three at the switch, a lone gateway's full disk, six kinds of damage to its first checkpoint of format 6, and backups of 0.5.0 all came through.
+It found three faults: `upgrade` stops an island of 0.4 whose gateways have different packages, `member replace` can set off the switch between its two steps, and the death of the first voter at the switch stops updates for 37 s and lookups for 6 s.

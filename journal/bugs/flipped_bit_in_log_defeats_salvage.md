@@ -11,3 +11,7 @@ Found by the independent check of the core. Script: `flipped_bit_in_log_defeats_
 **Test.** `RocksRemainsTest.aFlippedBitInAWriteAheadFileCostsOnlyTheRestOfItsBlock`. With the old reader, one of its seven places gives the script's message.
 
 **Cost.** 90 lines that know RocksDB's block format. The entries behind the damage are still lost on a lone gateway, which has no second copy (KL7).
+
+## What an independent check then tried
+
+An independent check flipped a bit in the write-ahead file, and in a table, of a log that spans the switch to format 6. The preview of `salvage` reported the damage, and reached the same position and serial from the checkpoint of either format. The script passes.

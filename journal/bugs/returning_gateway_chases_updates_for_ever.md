@@ -17,3 +17,7 @@ The rule does not ask why a reload is slow, so it also covers many tickets, subs
 Two earlier forms of it passed without the fix: one had effects of a few bytes, and one did not wait for the reload before it sent commands.
 
 **Cost.** A node may give up on effects during a burst that would soon have ended, and apply that stretch from the log, which is slower.
+
+## What an independent check then tried
+
+An independent check read the fix, and found no fault. In the script, the gateway was healthy after 15 s under 2,900 updates a second. Other slow reloads were not tried.

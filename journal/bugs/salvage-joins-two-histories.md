@@ -28,3 +28,7 @@ Storing each term's predecessor would be exact, but the logs of 0.5.0 lack it.
 ## What the independent checks tried
 
 The independent check only read this fix, and found no fault.
+
+## What an independent check then tried
+
+An independent check read the second fix, and found no fault. It built no such log on processes.

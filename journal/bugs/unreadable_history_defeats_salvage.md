@@ -11,3 +11,7 @@ Found by the independent check of the core. Scripts: `unreadable_history_defeats
 **Test.** `FailedReadTest`.
 
 **Cost.** A read that fails only once now sends a gateway back to its checkpoint. RocksDB's failed reads are known by the words of its message, as it has no code for them.
+
+## What an independent check then tried
+
+An independent check read the fix, and found no fault. It ran `unreadable_history_defeats_salvage`, which passes, and tried no other failed reads.

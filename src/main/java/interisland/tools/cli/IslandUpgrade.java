@@ -1,5 +1,7 @@
 package interisland.tools.cli;
 
+import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
+
 import interisland.base.health.Refusal;
 import interisland.node.convert.LastRelease;
 import interisland.node.recovery.RecoveryRoutes;
@@ -41,11 +43,20 @@ final class IslandUpgrade {
       notes.accept("Converting each gateway's state on trial, at " + client.servers().getFirst());
     }
     if (!order()) {
+      if (client.get("/v1/status").body().path("cluster").path("format").asInt() < NEWEST_FORMAT) {
+        throw lacksPackage();
+      }
       return false;
     }
     notes.accept("The switch is ordered, and goes on even if this command is stopped");
     awaitSwitch();
     return true;
+  }
+
+  private static Refusal lacksPackage() {
+    return new Refusal(
+        Refusal.Reason.CONFLICT,
+        "that gateway lacks this package. Install it on every gateway, and restart each");
   }
 
   String name() throws IOException {
@@ -62,9 +73,7 @@ final class IslandUpgrade {
       } catch (IOException failure) {
         int status = failure instanceof ApiException refusal ? refusal.status() : 0;
         if (status == HttpURLConnection.HTTP_NOT_FOUND) {
-          throw new Refusal(
-              Refusal.Reason.CONFLICT,
-              "that gateway lacks this package. Install it on every gateway, and restart each");
+          throw lacksPackage();
         }
         if ((status != 0 && status != HttpURLConnection.HTTP_UNAVAILABLE)
             || (first && failure instanceof ConnectException)

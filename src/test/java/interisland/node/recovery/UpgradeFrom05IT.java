@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,6 +90,8 @@ class UpgradeFrom05IT {
     try (Drill drill = released("salvage-05-" + switched, 1)) {
       List<String> saved = new ArrayList<>(List.of("before.earth."));
       drill.add("earth-1", saved.getLast());
+      assertThat(drill.lab().command("upgrade", "--island", "earth").err())
+          .contains("lacks this package");
       drill.kill("earth-1");
       if (switched) {
         drill.start("earth-1");
@@ -105,6 +108,25 @@ class UpgradeFrom05IT {
       eventually(() -> drill.lab().command("resume", "--all", "--island", "earth").ok());
       saved.forEach(name -> drill.await("earth-1", name, "ok"));
       assertThat(drill.format("earth-1")).isEqualTo(NEWEST_FORMAT);
+    }
+  }
+
+  @Test
+  void anIslandStillOn04IsNotSwitchedWhileItsPackagesDiffer() throws Exception {
+    Release.LAST.require();
+    Release.LAST_IN_FORMAT_5.require();
+    String scenario = "[islands.earth]\nnodes=3\nsuffixes=['earth.']\nzones=['ZONES/earth.zone']\n";
+    try (Drill drill = new Drill(RunningLab.upUnswitched("mixed-packages", scenario))) {
+      drill.kill("earth-3");
+      drill.lab().lab().start("earth-3", Release.FORMAT_5.launcher());
+      drill.await("earth-3", "absent.earth.", "nxdomain");
+      for (String node : List.of("earth-1", "earth-3")) {
+        eventually(
+            () ->
+                assertThat(drill.lab().command("upgrade", "--island", node).err())
+                    .contains("packages"));
+        assertThat(drill.format(node)).isEqualTo(Release.LAST.format());
+      }
     }
   }
 
