@@ -123,7 +123,12 @@ public final class GatewayProcess {
     CompletableFuture<Integer> nextFormat = new CompletableFuture<>();
     gateway
         .cluster()
-        .comeWith(new Programs(NEWEST_FORMAT, StatusRoutes.PACKAGE_FORMAT, nextFormat::complete));
+        .comeWith(
+            new Programs(
+                NEWEST_FORMAT,
+                StatusRoutes.PACKAGE_FORMAT,
+                peers::hearsOnlyNamedPeers,
+                nextFormat::complete));
     gateway.start();
     // A program inherits the priority of the thread that runs it, so this one is no loop's.
     Thread.ofPlatform()

@@ -58,7 +58,8 @@ public final class ReplicatedState {
   /** The state is to be digested now. */
   record Compared(Operation.Compare slice) implements Outcome {}
 
-  private record Session(long id, long nonce, long nextBatch, long stagedBytes) {}
+  /** A session is {@code torn} while it stages a command of which a part was skipped. */
+  private record Session(long id, long nonce, long nextBatch, long stagedBytes, boolean torn) {}
 
   private record Draft(Path storeFolder, ReplicatedMachine.Draft machine) {}
 
@@ -292,6 +293,20 @@ public final class ReplicatedState {
     return new Nothing();
   }
 
+  /** As {@link #skip}, but later commands apply. Only a salvage may, as 0.5.0 has no such rule. */
+  public Outcome skipAlone(LogRecord entry) {
+    if (!(Operation.decode(entry.operation()) instanceof Batch batch)) {
+      return apply(entry);
+    }
+    Session session = session(batch.member());
+    Outcome outcome = skip(entry, entry.position());
+    if (session != null) {
+      save(batch.member(), session);
+      passOver(batch);
+    }
+    return outcome;
+  }
+
   /** All sessions end, so that no command of this program is applied by the next. */
   private void switchTo(int later) {
     if (later > format) {
@@ -406,7 +421,7 @@ public final class ReplicatedState {
       return new Nothing();
     }
     endSession(open.member());
-    save(open.member(), new Session(position, open.nonce(), 0, 0));
+    save(open.member(), new Session(position, open.nonce(), 0, 0, false));
     return new Opened(open, position);
   }
 
@@ -416,15 +431,34 @@ public final class ReplicatedState {
     return session != null && session.nonce() == open.nonce() ? session.id() : 0;
   }
 
+  /** The session whose next batch this is, if any. */
+  private @Nullable Session awaiting(Batch batch) {
+    Session session = session(batch.member());
+    return session != null
+            && session.id() == batch.session()
+            && session.nextBatch() == batch.number()
+        ? session
+        : null;
+  }
+
+  /** Takes a session past a batch, and gives up each command that has a piece in it. */
+  private void passOver(Batch batch) {
+    Session session = awaiting(batch);
+    if (session != null) {
+      store.deletePrefix(key(PARTS, batch.member()).toBytes());
+      boolean torn = batch.items().getLast().kind() == Item.Kind.PART;
+      save(batch.member(), new Session(session.id(), session.nonce(), batch.number() + 1, 0, torn));
+    }
+  }
+
   private Outcome run(Batch batch, long position) {
     Member member = batch.member();
-    Session session = session(member);
-    if (session == null
-        || session.id() != batch.session()
-        || session.nextBatch() != batch.number()) {
+    Session session = awaiting(batch);
+    if (session == null) {
       return new Nothing();
     }
     long staged = session.stagedBytes();
+    boolean torn = session.torn();
     List<Object> results = new ArrayList<>(batch.items().size());
     for (Item item : batch.items()) {
       switch (item.kind()) {
@@ -437,14 +471,18 @@ public final class ReplicatedState {
           byte[] command = staged == 0 ? item.bytes() : assemble(member, staged, item.bytes());
           staged = 0;
           try {
-            results.add(machine.apply(position, batch.time(), command));
+            results.add(
+                torn
+                    ? new Refusal(Refusal.Reason.UNAVAILABLE, "a part of the command was skipped")
+                    : machine.apply(position, batch.time(), command));
           } catch (Refusal refusal) {
             results.add(refusal);
           }
+          torn = false;
         }
       }
     }
-    save(member, new Session(session.id(), session.nonce(), batch.number() + 1, staged));
+    save(member, new Session(session.id(), session.nonce(), batch.number() + 1, staged, torn));
     return new Applied(batch, results);
   }
 
@@ -470,7 +508,7 @@ public final class ReplicatedState {
       return null;
     }
     ByteReader in = new ByteReader(value);
-    return new Session(in.varint(), in.u64(), in.varint(), in.varint());
+    return new Session(in.varint(), in.u64(), in.varint(), in.varint(), in.remaining() > 0);
   }
 
   private void save(Member member, Session session) {
@@ -481,6 +519,7 @@ public final class ReplicatedState {
             .u64(session.nonce())
             .varint(session.nextBatch())
             .varint(session.stagedBytes())
+            .raw(session.torn() ? new byte[] {1} : new byte[0])
             .toBytes());
   }
 

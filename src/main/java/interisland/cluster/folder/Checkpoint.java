@@ -99,6 +99,10 @@ public record Checkpoint(Path folder, Manifest manifest) {
 
   /** Only the program of this format may apply the entries that follow. */
   public int format() {
+    return formatOf(manifest);
+  }
+
+  public static int formatOf(Manifest manifest) {
     return manifest.files().stream()
         .map(Manifest.File::path)
         .filter(path -> path.startsWith(FORMAT_PREFIX))

@@ -121,6 +121,16 @@ public final class LogStore implements AutoCloseable {
     promise(SKIP, new ByteWriter().u64(position));
   }
 
+  /** Returns whether there was such an order. */
+  public boolean cancelSkip(long position) {
+    if (position == 0 || storedSkip() != position) {
+      return false;
+    }
+    unsynced = true;
+    store.delete(SKIP);
+    return true;
+  }
+
   public Showable showable() {
     byte[] value = store.get(SHOWABLE);
     if (value == null) {

@@ -37,7 +37,7 @@ public enum NodeAlarm {
       "its island has no member of this name at %s; add it with `interisland member add`, or with `member replace` if its name is listed, or stop it"),
   UPGRADE_HELD(
       AlarmKind.UPGRADE_HELD,
-      "it runs the earlier version until these members run with the new package, a sound state and room on their disks: %s"),
+      "it runs the earlier version until these members run with the new package, a sound state, room on their disks, and peers whose certificates `interisland check` does not warn of: %s"),
   PEER_PROTOCOL(AlarmKind.PEER_PROTOCOL, "a peer's message cannot be read: %s");
 
   private final AlarmKind kind;

@@ -2,6 +2,7 @@ package interisland.cluster.log;
 
 import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
@@ -9,14 +10,17 @@ import java.util.function.IntConsumer;
  *
  * @param own this program's
  * @param newest the latest program's
+ * @param newestTakesPeers whether the latest program would accept the peers that this one hears
  * @param handOver has the program of a format take this process's place
  */
-public record Programs(int own, int newest, IntConsumer handOver) {
+public record Programs(
+    int own, int newest, BooleanSupplier newestTakesPeers, IntConsumer handOver) {
   /** For a node that has no other program. */
   public static final Programs NO_OTHERS =
       new Programs(
           NEWEST_FORMAT,
           NEWEST_FORMAT,
+          () -> true,
           format -> {
             throw new IllegalStateException("there is no program for format " + format);
           });

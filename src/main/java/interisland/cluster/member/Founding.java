@@ -24,6 +24,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +78,16 @@ public final class Founding {
 
   /** Tells a stopped node not to try an entry, and to ask its island to give it up. */
   public static void skip(Disk disk, long position) {
+    skip(disk, position, true);
+  }
+
+  /** Unless forced, it refuses an order that would cost later commands too. */
+  public static void skip(Disk disk, long position, boolean force) {
     DataFolder.Contents contents = open(DataFolder.ofStopped(disk));
     try (LogStore log = contents.log()) {
       LogRecord entry = position > contents.checkpoint().position() ? log.entry(position) : null;
-      if (entry == null || !(Operation.decode(entry.operation()) instanceof Operation.Batch)) {
+      if (entry == null
+          || !(Operation.decode(entry.operation()) instanceof Operation.Batch batch)) {
         throw new Refusal(
             Refusal.Reason.INVALID,
             "this node has no commands to apply at %d; its checkpoint is at %d, and its log ends at %d"
@@ -91,9 +99,47 @@ public final class Founding {
             "this node has applied entry %d, and clients may have seen it. Check the position; if it fails only now, go back to the earlier version, or run: interisland salvage"
                 .formatted(position));
       }
+      if (!force && holdsAfter(log, position, later -> continues(batch, later))) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "this folder is of version 0.5, which would also drop the changes that %s made after entry %d, and those may have been acknowledged. To keep them, start no gateway, repeat this with --force on one, and there run: interisland salvage"
+                .formatted(batch.member().name(), position));
+      }
       log.orderSkip(position);
       log.sync();
     }
+  }
+
+  private static boolean continues(Operation.Batch batch, Operation later) {
+    return later instanceof Operation.Batch next
+        && next.session() == batch.session()
+        && next.number() > batch.number()
+        && next.items().stream().anyMatch(item -> item.kind() == Operation.Item.Kind.COMMAND);
+  }
+
+  /** Takes back an order to {@link #skip} on which the island has not begun to vote. */
+  public static void cancelSkip(Disk disk, long position) {
+    try (LogStore log = open(DataFolder.ofStopped(disk)).log()) {
+      if (holdsAfter(
+          log,
+          position,
+          later -> later instanceof Operation.Verdict vote && vote.position() == position)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT, "it is too late: the log has votes on entry " + position);
+      }
+      if (!log.cancelSkip(position)) {
+        throw Refusal.invalid("this node has no order to skip entry " + position);
+      }
+      log.sync();
+    }
+  }
+
+  private static boolean holdsAfter(LogStore log, long position, Predicate<Operation> wanted) {
+    return LongStream.rangeClosed(Math.max(position, log.base()) + 1, log.lastAtOpening())
+        .anyMatch(
+            at ->
+                log.entry(at) instanceof LogRecord entry
+                    && wanted.test(Operation.decode(entry.operation())));
   }
 
   /**

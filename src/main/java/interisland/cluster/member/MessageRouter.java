@@ -45,6 +45,9 @@ record MessageRouter(
     /** Asks to be refilled, if the node waits for that, has consent and knows of a leader. */
     void recover();
 
+    /** Copies a checkpoint that was asked for, or leaves that to a later program. */
+    void offered(PeerMessage.Offer offer);
+
     /** Greets the peers now. */
     void report();
   }
@@ -72,7 +75,7 @@ record MessageRouter(
         node.recover();
       }
       case PeerMessage.Formats theirs -> formats.heard(from, theirs);
-      case PeerMessage.Offer offer -> catchUp.offered(offer);
+      case PeerMessage.Offer offer -> node.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
       case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));

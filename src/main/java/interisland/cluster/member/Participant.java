@@ -590,7 +590,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         astray == null
             && !comparer.isDisputed()
             && !standing.ownDiskNearlyFull()
-            && !checkpointFails;
+            && !checkpointFails
+            && programs.newestTakesPeers().getAsBoolean();
     formats.tick(driver.voters(), proposer.isCurrent(), fit);
     if (leads()) {
       formats.proposeIfReady(driver, applier.store());
@@ -602,6 +603,18 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** A format that no program of the package knows is left for the machine to refuse. */
   private boolean isAnothers(int format) {
     return format != programs.own() && format <= programs.newest();
+  }
+
+  @Override
+  public void offered(PeerMessage.Offer offer) {
+    int format = Checkpoint.formatOf(offer.manifest());
+    if (condition == Condition.RECOVERING && format > programs.own() && isAnothers(format)) {
+      // A refill follows its island's rules. The mark keeps that program from handing back.
+      data.distrust();
+      handOver(format);
+    } else {
+      catchUp.offered(offer);
+    }
   }
 
   private void handOver(int format) {

@@ -153,13 +153,14 @@ public final class Salvage {
   }
 
   private void replay(LogStore log, Checkpoint checkpoint, ReplicatedState state) {
-    Set<Long> failed = givenUp(log, state.mark());
+    Map<Long, Tally> tallies = tallies(log, state.mark());
+    Set<Long> failed = givenUp(log, tallies);
     for (LogRecord entry;
         !state.hasSwitched() && (entry = following(log, state.mark())) != null; ) {
       try {
         var _ =
             failed.contains(entry.position())
-                ? state.skip(entry, entry.position())
+                ? skip(state, entry, tallies.getOrDefault(entry.position(), Tally.NONE))
                 : state.apply(entry);
       } catch (RuntimeException | StackOverflowError e) {
         if (e instanceof UncheckedIOException || !failed.add(entry.position())) {
@@ -173,8 +174,13 @@ public final class Salvage {
         .forEach(owner::skipped);
   }
 
-  /** The entries that the island skipped, and the operator's choice unless it was overruled. */
-  private Set<Long> givenUp(LogStore log, Mark from) {
+  private static ReplicatedState.Outcome skip(ReplicatedState state, LogRecord entry, Tally tally) {
+    return tally.ruling() == Tally.Ruling.SKIP
+        ? state.skip(entry, entry.position())
+        : state.skipAlone(entry);
+  }
+
+  private Map<Long, Tally> tallies(LogStore log, Mark from) {
     Map<Long, Tally> tallies = new HashMap<>();
     Mark mark = from;
     for (LogRecord entry; (entry = following(log, mark)) != null; ) {
@@ -184,6 +190,11 @@ public final class Salvage {
       }
       mark = new Mark(entry.position(), entry.term(), mark.voters());
     }
+    return tallies;
+  }
+
+  /** The entries that the island skipped, and the operator's choice unless it was overruled. */
+  private static Set<Long> givenUp(LogStore log, Map<Long, Tally> tallies) {
     Set<Long> givenUp = new TreeSet<>(Set.of(orderedSkip(log)));
     tallies.forEach(
         (position, tally) -> {

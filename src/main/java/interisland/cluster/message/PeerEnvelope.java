@@ -134,6 +134,8 @@ public record PeerEnvelope(
       case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
       case 'q' -> new PeerMessage.AskNoted(in.u64(), Operation.Replacing.read(in), in.u8() != 0);
       case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
+      // The next version sends these until it notices that this one runs. They are ignored.
+      case 'i', 'I', 'G', 'r' -> new PeerMessage.Present(0);
       case 'L' -> new PeerMessage.RollCall(in.u64());
       case 'P' -> {
         long nonce = in.u64();

@@ -15,18 +15,27 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * What a node shows its peers, and whom it accepts as one. Each value is PEM text.
+ * What a node shows its peers, and whom it accepts as one. The first three values are PEM text.
  *
  * @param certificate this node's certificate, then any intermediate ones
  * @param privateKey its PKCS #8 key, which is secret
  * @param trusted the certificates that a peer's must be, or be signed by
+ * @param names the names and hosts of which a certificate that is only signed must have one
  */
-public record PeerCredentials(String certificate, String privateKey, String trusted) {
+public record PeerCredentials(
+    String certificate, String privateKey, String trusted, Set<String> names) {
+  public PeerCredentials(String certificate, String privateKey, String trusted) {
+    this(certificate, privateKey, trusted, Set.of());
+  }
+
   /** Makes one set, which all the nodes of an island share. It never expires. */
   public static PeerCredentials generate(String island) {
     try {
@@ -37,6 +46,24 @@ public record PeerCredentials(String certificate, String privateKey, String trus
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /**
+   * The same credentials for an island whose members have these names and hosts. Those that trust
+   * only their own certificate stay equal, so that an edit of the members ends no connection.
+   */
+  public PeerCredentials among(List<String> configured) {
+    boolean onlyOwn =
+        trusted.equals(certificate) && trusted.indexOf("-BEGIN") == trusted.lastIndexOf("-BEGIN");
+    return onlyOwn
+        ? this
+        : new PeerCredentials(certificate, privateKey, trusted, Set.copyOf(configured));
+  }
+
+  PeerNames peerNames() throws CertificateException {
+    Set<Certificate> listed = new HashSet<>(List.of(certificates(trusted)));
+    listed.add(certificates(certificate)[0]);
+    return new PeerNames(listed, names);
   }
 
   /** A TLS context for both ends of a connection. Unusable values are refused as INVALID. */

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
+import java.security.cert.CertificateException;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   /** Peers greet each other twice a second, so a connection this quiet is dead. */
   static final int SILENCE_MS = 30_000;
 
+  /** Longer than a peer takes to connect again. */
+  private static final long UNNAMED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int MAX_CONNECTIONS = 64;
   private static final int MAX_HANDSHAKES = 16;
   private static final int READ_BYTES = 64 << 10;
@@ -50,7 +54,8 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private final Map<Socket, Long> inbound = new ConcurrentHashMap<>();
 
   private final Deque<Socket> handshaking = new ConcurrentLinkedDeque<>();
-  private PeerCredentials credentials;
+  private volatile PeerCredentials credentials;
+  private volatile long unnamedNanos = System.nanoTime() - UNNAMED_NANOS;
   private volatile SSLContext tls;
   private volatile Consumer<byte[]> lastWords = _ -> {};
   private volatile @Nullable Thread acceptor;
@@ -200,6 +205,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       secure.setEnabledProtocols(new String[] {"TLSv1.3"});
       secure.setNeedClientAuth(true);
       secure.startHandshake();
+      boolean named = isNamed(secure);
       handshaking.remove(socket);
       ThreadPriority.WRITES.claim();
       socket.setSoTimeout(0);
@@ -214,6 +220,9 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         in.readFully(message);
         last = message;
         inbound.replace(socket, System.nanoTime());
+        if (!named) {
+          unnamedNanos = System.nanoTime();
+        }
         receiver.accept(message);
       }
     } catch (IOException e) {
@@ -226,6 +235,25 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       handshaking.remove(socket);
       inbound.remove(socket);
     }
+  }
+
+  /** Whether the next version would take the certificates of all who were heard of late. */
+  public boolean hearsOnlyNamedPeers() {
+    return System.nanoTime() - unnamedNanos >= UNNAMED_NANOS;
+  }
+
+  private boolean isNamed(SSLSocket peer) throws IOException {
+    try {
+      if (credentials.peerNames().admit(peer.getSession().getPeerCertificates()[0])) {
+        return true;
+      }
+    } catch (CertificateException e) {
+      throw new IOException(e);
+    }
+    LOG.warn(
+        "the upgrade is held, as the certificate of {} names no gateway or host under [members]; replace it, or add it to `trusted` on every gateway",
+        peer.getInetAddress().getHostAddress());
+    return false;
   }
 
   static void discard(@Nullable Closeable socket) {

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a gateway has beyond what a relay has. Members, zones and subscriptions are read only at
@@ -100,7 +101,14 @@ public record GatewayConfig(
             .map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S))))
             .orElse(Duration.ZERO),
         secrets.secret(),
-        secrets.peerTls());
+        secrets.peerTls().among(namesAndHosts(members)));
+  }
+
+  private static List<String> namesAndHosts(List<Member> members) {
+    return members.stream()
+        .flatMap(
+            each -> Stream.of(each.name(), Addresses.parseMember(each.address()).getHostString()))
+        .toList();
   }
 
   /** A host name may not resolve yet, so a gateway that has one listens on every address. */

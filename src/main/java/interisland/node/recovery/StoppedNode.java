@@ -75,8 +75,13 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   /** Has the node give up one entry of its log. */
-  public void skip(long position) {
-    Founding.skip(disk, position);
+  public void skip(long position, boolean force) {
+    Founding.skip(disk, position, force);
+  }
+
+  /** See {@link Founding#cancelSkip}. */
+  public void cancelSkip(long position) {
+    Founding.cancelSkip(disk, position);
   }
 
   /** Founds this node of a new cluster of its config's members. What it held is set aside. */

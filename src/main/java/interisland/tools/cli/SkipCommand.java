@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code interisland skip}. */
@@ -25,6 +26,14 @@ final class SkipCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "POSITION", description = "The entry's place in the log.")
   private long position;
 
+  @Option(names = "--cancel", description = "Take back the order for this entry.")
+  private boolean cancel;
+
+  @Option(
+      names = "--force",
+      description = "On data of 0.5, give the order even if a start would lose later changes too.")
+  private boolean force;
+
   @Mixin private final Output output = new Output();
 
   @Override
@@ -34,13 +43,22 @@ final class SkipCommand implements Callable<Integer> {
       return Main.HAND_OVER;
     }
     try (StoppedNode node = new StoppedNode(config)) {
-      node.skip(position);
+      if (cancel) {
+        node.cancelSkip(position);
+      } else {
+        node.skip(position, force);
+      }
     }
     output.result(
         new TreeMap<>(Map.of("node", config.node(), "position", position)),
         () ->
-            "%s will ask its island to skip entry %d. Do the same for the others, and start them."
-                .formatted(config.node(), position));
+            cancel
+                ? "%s will not ask to skip entry %d.".formatted(config.node(), position)
+                : force
+                    ? "%s will skip entry %d. A salvage keeps the later changes, and a start may lose them."
+                        .formatted(config.node(), position)
+                    : "%s will ask its island to skip entry %d. Do the same for the others, and start them."
+                        .formatted(config.node(), position));
     return 0;
   }
 }

@@ -3,6 +3,7 @@ package interisland.cluster.member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.member.SimulatedIsland.Node;
 import java.util.ArrayList;
@@ -48,6 +49,36 @@ class FormatSwitchTest {
     install(island.nodes.getLast());
     awaitSwitch(island);
     assertThat(island.nodes).allMatch(node -> node.alarmKinds().isEmpty());
+  }
+
+  @Test
+  void theSwitchWaitsWhileTheLaterProgramWouldRefuseAPeer() {
+    SimulatedIsland island = installed(3);
+    island.nodes.getLast().newestTakesPeers = false;
+    island.run(60_000);
+    assertThat(island.nodes).allMatch(node -> node.format == OLD && node.serves());
+    island.nodes.getLast().newestTakesPeers = true;
+    awaitSwitch(island);
+  }
+
+  @Test
+  void aFolderFromBeforeTheSwitchIsRefilledByTheLaterProgram() {
+    SimulatedIsland island = new SimulatedIsland(1, 3);
+    island.assertConverges();
+    Node node = island.nodes.getLast();
+    MemoryDisk before = node.disk;
+    node.restartOn(new MemoryDisk());
+    island.await("the refill", node::serves, 20_000);
+    island.nodes.forEach(FormatSwitchTest::install);
+    awaitSwitch(island);
+
+    node.format = OLD;
+    node.restartOn(before);
+    island.await("the hand-over", () -> node.format == NEW, 20_000);
+    node.kill();
+    assertThat(DataFolder.ofStopped(node.disk).newestCheckpoint().format()).isEqualTo(OLD);
+    node.start();
+    awaitSwitch(island);
   }
 
   @Test

@@ -57,6 +57,8 @@ public final class SimulatedIsland {
 
     int packageFormat = format;
 
+    boolean newestTakesPeers = true;
+
     Node(String name) {
       member = new Member(name, name + ":1");
     }
@@ -85,7 +87,11 @@ public final class SimulatedIsland {
       machine.failsOn = number -> failsOn.test(number);
       machine.rules = format - ReplicatedMachine.NEWEST_FORMAT;
       log.comeWith(
-          new Programs(format, packageFormat, next -> background.execute(() -> become(next))));
+          new Programs(
+              format,
+              packageFormat,
+              () -> newestTakesPeers,
+              next -> background.execute(() -> become(next))));
       ClusterNode own = log;
       log.start(
           machine,
