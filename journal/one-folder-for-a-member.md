@@ -32,5 +32,5 @@ The first design relied on the member that knows better to tell the old folder. 
 
 ## Limits
 
-A folder from before the upgrade is run by the last 0.5, and so is its refill, which names nothing. Its peers learn the new folder when that starts.
+Until an island has switched, the last 0.5 may carry out a refill, which names nothing. Its peers learn the new folder when that starts. After the switch it [hands the refill over](bugs/folder_of_05_lets_returning_disk_outvote_update.md).
 A machine that goes back to a snapshot of its memory stays in its run, and is told by its count alone.

@@ -20,3 +20,7 @@ KL3, with no script. It was a known issue of 0.5.0, and is mended in part.
 | The first election needs the member that chose the epoch, which is never formed with `--epoch`. | That script begins without this very member. |
 
 Any rule that lets two different pairs begin fails when the member that they share is formed again in the same way.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not try it on real gateways.

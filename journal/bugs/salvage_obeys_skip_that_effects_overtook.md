@@ -11,3 +11,7 @@ KL10, with no script. It was left over from [an earlier fix](overruled_skip_empt
 **Test.** `SkipTest.salvageIgnoresAnOrderThatItsNodeHasJustGonePast`, which fails without the fix.
 
 **Cost.** That start applies the log, which is slower than effects.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not kill a real gateway just past an overruled order.

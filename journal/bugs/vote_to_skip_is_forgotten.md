@@ -13,3 +13,7 @@ KL9, with no script. Suspected by two independent checks of 0.5.0, from reading.
 **Not taken.** Copying the votes into the refilled log does nothing for a lost disk.
 
 **Cost.** Tickets, refills and backups wait for a ruling that is under way.
+
+## What an independent check then tried
+
+An independent check read the change, and found no ruling that depends on anything but the log. A refill and a backup after an ordered skip both ended. It did not provoke two open votes on real gateways.

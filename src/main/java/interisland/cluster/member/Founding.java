@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,29 @@ public final class Founding {
       log.orderSkip(position);
       log.sync();
     }
+  }
+
+  /** Takes back an order to {@link #skip} on which the island has not begun to vote. */
+  public static void cancelSkip(Disk disk, long position) {
+    try (LogStore log = open(DataFolder.ofStopped(disk)).log()) {
+      if (hasVotesOn(log, position)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT, "it is too late: the log has votes on entry " + position);
+      }
+      if (!log.cancelSkip(position)) {
+        throw Refusal.invalid("this node has no order to skip entry " + position);
+      }
+      log.sync();
+    }
+  }
+
+  private static boolean hasVotesOn(LogStore log, long position) {
+    return LongStream.rangeClosed(Math.max(position, log.base()) + 1, log.lastAtOpening())
+        .anyMatch(
+            at ->
+                log.entry(at) instanceof LogRecord entry
+                    && Operation.decode(entry.operation()) instanceof Operation.Verdict vote
+                    && vote.position() == position);
   }
 
   /**

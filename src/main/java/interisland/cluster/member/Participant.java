@@ -129,6 +129,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private boolean closed;
   private boolean checkpointFails;
 
+  /** A process that has had nothing to do with a leader has no floor that it could lose. */
+  private boolean metLeader;
+
   /** Whether damage has been met since the folder began. */
   private boolean damagedBefore;
 
@@ -273,6 +276,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   void toLeader(PeerMessage message) {
     Member to = leader != null ? leader : peers.claimedLeader();
+    metLeader |= to != null;
     if (self.equals(to)) {
       guarded(() -> router.handle(self, message));
     } else if (to != null) {
@@ -378,6 +382,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       leader = driver.leader();
       leadsFrom = driver.isLeader() ? driver.last() : Long.MAX_VALUE;
       if (leader != null) {
+        metLeader = true;
         LOG.info("{} leads in term {}", leader.name(), term);
         if (objections != null) {
           objections = null;
@@ -424,7 +429,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void outdated(String why) {
-    floors.lose();
+    if (metLeader) {
+      floors.lose();
+    }
     distrust(why);
   }
 
@@ -602,7 +609,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         astray == null
             && !comparer.isDisputed()
             && !standing.ownDiskNearlyFull()
-            && !checkpointFails;
+            && !checkpointFails
+            && programs.newestTakesPeers().getAsBoolean();
     formats.tick(driver.voters(), proposer.isCurrent(), fit);
     if (leads()) {
       formats.proposeIfReady(driver, applier.store());
@@ -614,6 +622,18 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** A format that no program of the package knows is left for the machine to refuse. */
   private boolean isAnothers(int format) {
     return format != programs.own() && format <= programs.newest();
+  }
+
+  @Override
+  public void offered(PeerMessage.Offer offer) {
+    int format = Checkpoint.formatOf(offer.manifest());
+    if (condition == Condition.RECOVERING && format > programs.own() && isAnothers(format)) {
+      // A refill follows its island's rules. The mark keeps that program from handing back.
+      data.distrust();
+      handOver(format);
+    } else {
+      catchUp.offered(offer);
+    }
   }
 
   private void handOver(int format) {

@@ -17,6 +17,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -62,6 +63,24 @@ public record PeerCredentials(
         : new PeerCredentials(certificate, privateKey, trusted, Set.copyOf(configured));
   }
 
+  /** Why a peer with the same {@code trusted} and another certificate would refuse this one. */
+  public Optional<String> fault() {
+    try {
+      return peerNames().admit(certificates(certificate)[0])
+          ? Optional.empty()
+          : Optional.of(
+              "the certificate in [peer_tls] names no gateway or host under [members], so only gateways that share it accept it. Replace it, or add it to `trusted` on every gateway");
+    } catch (CertificateException e) {
+      return Optional.of("[peer_tls] cannot be read: " + e.getMessage());
+    }
+  }
+
+  private PeerNames peerNames(Certificate... alsoListed) throws CertificateException {
+    Set<Certificate> listed = new HashSet<>(List.of(certificates(trusted)));
+    listed.addAll(List.of(alsoListed));
+    return new PeerNames(listed, names);
+  }
+
   /** A TLS context for both ends of a connection. Unusable values are refused as INVALID. */
   public SSLContext context() {
     try {
@@ -76,9 +95,7 @@ public record PeerCredentials(
 
       KeyStore anchors = KeyStore.getInstance("JKS");
       anchors.load(null, null);
-      Set<Certificate> listed = new HashSet<>(List.of(chain[0]));
       for (Certificate anchor : certificates(trusted)) {
-        listed.add(anchor);
         anchors.setCertificateEntry("anchor-" + anchors.size(), anchor);
       }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
@@ -87,7 +104,9 @@ public record PeerCredentials(
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       var issuers = (X509TrustManager) trust.getTrustManagers()[0];
       context.init(
-          keys.getKeyManagers(), new TrustManager[] {new PeerTrust(issuers, listed, names)}, null);
+          keys.getKeyManagers(),
+          new TrustManager[] {new PeerTrust(issuers, peerNames(chain[0]))},
+          null);
       return context;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new Refusal(

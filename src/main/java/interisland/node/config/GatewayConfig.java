@@ -104,6 +104,11 @@ public record GatewayConfig(
         secrets.peerTls().among(namesAndHosts(members)));
   }
 
+  /** Why the other members may refuse this gateway's certificate. */
+  public Optional<String> certificateFault() {
+    return members.size() > 1 ? peerTls.fault() : Optional.empty();
+  }
+
   private static List<String> namesAndHosts(List<Member> members) {
     return members.stream()
         .flatMap(

@@ -54,6 +54,23 @@ class SkipTest {
   }
 
   @Test
+  void aMistypedOrderCanBeTakenBackUntilTheIslandVotes() {
+    found(1);
+    Node only = island.leader();
+    long number = island.nextCommand();
+    long position = acknowledgeTogetherAndKill(256 << 10, 256 << 10, 256 << 10);
+    Founding.skip(only.disk, position + 1);
+    Founding.skip(only.disk, position);
+    Founding.cancelSkip(only.disk, position + 1);
+    assertThatThrownBy(() -> Founding.cancelSkip(only.disk, position + 1))
+        .hasMessageContaining("no order");
+    startWithout(List.of(number));
+    only.kill();
+    assertThatThrownBy(() -> Founding.cancelSkip(only.disk, position))
+        .hasMessageContaining("too late");
+  }
+
+  @Test
   void anOrderIsRefusedOnceALaterEntryWasLoggedAfterItsOwnHadApplied() {
     found(1);
     Node only = island.leader();

@@ -57,6 +57,9 @@ public final class SimulatedIsland {
 
     int packageFormat = format;
 
+    boolean newestTakesPeers = true;
+    Readers readers = Readers.NONE;
+
     Node(String name) {
       member = new Member(name, name + ":1");
     }
@@ -85,7 +88,12 @@ public final class SimulatedIsland {
       machine.failsOn = number -> failsOn.test(number);
       machine.rules = format - ReplicatedMachine.NEWEST_FORMAT;
       log.comeWith(
-          new Programs(format, packageFormat, next -> background.execute(() -> become(next))));
+          new Programs(
+              format,
+              packageFormat,
+              () -> newestTakesPeers,
+              next -> background.execute(() -> become(next))));
+      log.serve(readers);
       ClusterNode own = log;
       log.start(
           machine,

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
 import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.member.Poison;
 import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +110,30 @@ class UpgradeFrom05IT {
       eventually(() -> drill.lab().command("resume", "--all", "--island", "earth").ok());
       saved.forEach(name -> drill.await("earth-1", name, "ok"));
       assertThat(drill.format("earth-1")).isEqualTo(NEWEST_FORMAT);
+    }
+  }
+
+  @Test
+  void aSkipThatWouldCostLaterUpdatesIsRefusedAndASalvageKeepsThem() throws Exception {
+    try (Drill drill = released("skip-05", 1)) {
+      Path data = drill.data("earth-1");
+      Path config = drill.config("earth-1");
+      drill.kill("earth-1");
+      Folders.copy(data, drill.file("before"));
+      drill.lab().lab().start("earth-1", Release.FORMAT_5.launcher());
+      drill.await("earth-1", "absent.earth.", "nxdomain");
+      drill.add("earth-1", "afterwards.earth.");
+      drill.kill("earth-1");
+      Files.move(data, drill.file("after"));
+      Files.move(drill.file("before"), data);
+      long position = Poison.appendBeforeCopy(data, drill.file("after"), "afterwards");
+
+      assertThat(Shell.interisland("skip", config, position).err()).contains("would also drop");
+      Shell.interisland("skip", config, position, "--force").ok();
+      Shell.interisland("salvage", config, "--accept-loss").ok();
+      drill.start("earth-1");
+      eventually(() -> drill.lab().command("resume", "--all", "--island", "earth").ok());
+      drill.await("earth-1", "afterwards.earth.", "ok");
     }
   }
 
