@@ -113,9 +113,10 @@ public final class Founding {
 
   private static boolean hasVotesOn(LogStore log, long position) {
     return LongStream.rangeClosed(Math.max(position, log.base()) + 1, log.lastAtOpening())
+        .mapToObj(log::entry)
         .anyMatch(
-            at ->
-                log.entry(at) instanceof LogRecord entry
+            entry ->
+                entry != null
                     && Operation.decode(entry.operation()) instanceof Operation.Verdict vote
                     && vote.position() == position);
   }
