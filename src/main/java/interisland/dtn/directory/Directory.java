@@ -310,6 +310,9 @@ public final class Directory implements StateModule<DirectoryCommand> {
     List<Statement.Body> bodies = new ArrayList<>();
     for (Party party : order.file().parties()) {
       Party old = federation().party(party.name());
+      if (order.replaceKeys() && isPassedOver(party, order)) {
+        continue;
+      }
       if (old == null
           || (!order.replaceKeys() && !Statement.Terms.of(old).equals(Statement.Terms.of(party)))) {
         bodies.add(Statement.Terms.of(party));
@@ -327,6 +330,34 @@ public final class Directory implements StateModule<DirectoryCommand> {
       }
     }
     return Amendments.giversFirst(federation(), bodies);
+  }
+
+  /**
+   * A file of several parties may carry a bystander's entry, which must not undo its rotation or
+   * removal. Only a file of one party takes that party back to older keys.
+   */
+  private boolean isPassedOver(Party party, DirectoryCommand.Introduce order) {
+    Federation file = order.file();
+    if (file.parties().size() == 1) {
+      return false;
+    }
+    Party old = federation().party(party.name());
+    Statement.Body entry =
+        old == null ? Statement.Terms.of(party) : new Statement.Keys(party.name(), party.keys());
+    boolean older = entry.versionIn(file) < entry.versionIn(federation());
+    if (older && !file.contacts().isEmpty() && !file.versions().isEmpty()) {
+      return true; // a whole export
+    }
+    boolean sameKeys = old != null && old.keys().equals(party.keys());
+    if (older && old != null && !sameKeys) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          party.name()
+              + " is known with later keys than this file has. To replace them, give its entry in"
+              + " a file of its own; otherwise leave it out");
+    }
+    // Stating the same keys again would outbid a rotation that is still on its way here.
+    return sameKeys && !order.local();
   }
 
   private void state(List<Statement.Body> bodies, boolean local, Federation source) {

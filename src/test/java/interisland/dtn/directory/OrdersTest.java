@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that could leave parties with different directories. */
 class OrdersTest {
@@ -270,5 +272,68 @@ class OrdersTest {
     parties.book(0).publish(List.of(terms), parties.now);
     parties.settle();
     assertThat(federationState.alarms.active()).isEmpty();
+  }
+
+  /** Founds the directory with a rotation of p2 that no export shows. */
+  private Party foundAfterRotation() {
+    var keys =
+        List.of(Parties.entry(2).keys().getFirst(), CheapCurves.key("next").publicKey().text());
+    directory.found(
+        Amendments.apply(parties.founded, new Statement.Keys("p2", keys), 1),
+        List.of(CheapCurves.key("p0")));
+    return Parties.entry(2).withKeys(keys);
+  }
+
+  @Test
+  void anExportUndoesNoLaterRotation() {
+    Party rotated = foundAfterRotation();
+    var rebuilt = new Statement.Keys("p1", List.of(CheapCurves.key("new").publicKey().text()));
+    parties.book(0).publish(List.of(rebuilt), parties.now);
+
+    order(parties.book(0).federation(), true);
+
+    assertThat(directory.federation().parties())
+        .contains(rotated, Parties.entry(1).withKeys(rebuilt.keys()));
+  }
+
+  @Test
+  void anExportUndoesNoLaterRemoval() {
+    parties.book(0).publish(List.of(new Statement.Keys("p1", Parties.entry(1).keys())), 1);
+    Federation export = parties.book(0).federation();
+    directory.found(changed(), List.of(CheapCurves.key("p0")));
+
+    order(export, true);
+
+    assertThat(directory.federation().party("p3")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderKeysAreTakenOnlyFromAFileOfThatPartyAlone(boolean local) {
+    Party rotated = foundAfterRotation();
+    Consumer<List<Party>> replaceKeys =
+        entries ->
+            replica.await(
+                replica.state.propose(
+                    new DirectoryCommand.Introduce(
+                        new Federation(entries, List.of()), true, local)));
+
+    assertThatThrownBy(() -> replaceKeys.accept(parties.founded.parties()))
+        .hasMessageContaining("p2 is known with later keys");
+    assertThat(directory.federation().parties()).contains(rotated);
+
+    replaceKeys.accept(List.of(Parties.entry(2)));
+    assertThat(directory.federation().parties()).contains(Parties.entry(2));
+  }
+
+  @Test
+  void anAuthorityOutbidsNoRotationOfAPartyWhoseKeysItLeaves() {
+    directory.found(parties.founded, List.of(CheapCurves.key("p0")));
+    Party rebuilt = Parties.entry(1).withKeys(List.of(CheapCurves.key("new").publicKey().text()));
+    var file = new Federation(List.of(rebuilt, Parties.entry(2)), List.of());
+
+    replica.await(replica.state.propose(new DirectoryCommand.Introduce(file, true, false)));
+
+    assertThat(directory.federation().versions()).containsOnlyKeys(Statement.Keys.subjectOf("p1"));
   }
 }
