@@ -10,6 +10,7 @@ import interisland.zone.file.ZoneFiles;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,6 +56,33 @@ class LeaderCutTest {
     assertThat(refused).isZero();
     assertThat(longestWaitMs).isLessThanOrEqualTo(50);
     assertThat(others).allMatch(node -> node.gateway().cluster().status().term() == term);
+  }
+
+  @Test
+  void aGatewayThatWasRemovedWhileCutOffFailsItsHealthCheck() {
+    start(1);
+    Machine leader = site.leader().orElseThrow();
+    Machine removed = site.machines().get((site.machines().indexOf(leader) + 1) % 3);
+    for (Machine other : site.machines()) {
+      site.lan.cut(other.member.address(), removed.member.address());
+      site.lan.cut(removed.member.address(), other.member.address());
+    }
+    world.run(4000);
+    world.await(leader.gateway().cluster().remove(removed.member.name()));
+    load(List.of(leader), 100);
+    world.run(10_000);
+    site.lan.heal();
+
+    assertThat(
+            world.runUntil(
+                () ->
+                    removed.alarms().active().stream()
+                        .anyMatch(it -> it.kind().equals("not-a-member")),
+                60_000))
+        .isTrue();
+    world.run(200);
+    assertThat(world.runUntil(removed.gateway().fence()::mayAnswer, 20_000)).isFalse();
+    assertThat(leader.serves()).isTrue();
   }
 
   private static Stream<Arguments> cuts() {

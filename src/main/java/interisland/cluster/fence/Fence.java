@@ -259,8 +259,12 @@ public final class Fence implements Views {
     loop.execute(() -> passing.pass(queries));
   }
 
-  /** No view is on its way, so the reads that wait for a later one are refused. */
+  /**
+   * No view is on its way, so the reads that wait for a later one are refused. A node that lacks a
+   * view then may not answer until it has caught up.
+   */
   public void strand() {
+    register.catchUpAgain();
     loop.execute(() -> reads.expire(true));
   }
 
@@ -276,8 +280,8 @@ public final class Fence implements Views {
 
   /**
    * Whether the node may answer. It may not before it has once caught up, as the island has no
-   * spare until then. It counts in rounds meanwhile, passes queries on, and serves the reads that
-   * can wait.
+   * spare until then, nor once it is so far behind that reads give up. It counts in rounds
+   * meanwhile, passes queries on, and serves the reads that can wait.
    */
   @Override
   public boolean mayAnswer() {

@@ -47,6 +47,9 @@ final class Register {
   /** On an island of up to four, a refill needs every other member. */
   private static final int MAX_PEERS_ALL_ASKED = 3;
 
+  /** As long as a read waits for a view. It is in beats, so that a pause does not count. */
+  private static final int MAX_BEATS_BEHIND = 50;
+
   private static final int MAX_VIEWS = 4096;
   private static final long NOT_BEHIND = Long.MIN_VALUE;
 
@@ -65,12 +68,17 @@ final class Register {
   private final NavigableMap<Long, View> views = new TreeMap<>();
   private final Overdue overdue = new Overdue(PATIENCE_NANOS);
   private final Overdue longOverdue = new Overdue(LONG_PATIENCE_NANOS);
-  private final Overdue earlierFloor = new Overdue(NEARLY_LEVEL_NANOS);
   private final Deque<Change> unsealed = new ArrayDeque<>();
   private List<List<Member>> offeredEarlier = List.of();
   private long lastChange;
   private boolean compared;
   private @Nullable FirstFloor first;
+  private Overdue earlierFloor = new Overdue(NEARLY_LEVEL_NANOS);
+
+  // An earlier floor, and for how many beats the node has lacked its view. The fence loop owns
+  // them.
+  private long chased;
+  private int beatsBehind;
 
   /** The newest view, while it is past the limit of {@link #showable}. */
   private @Nullable View held;
@@ -192,6 +200,20 @@ final class Register {
           counts = true;
         }
       }
+    }
+    if (built() >= chased) {
+      chased = floor;
+      beatsBehind = 0;
+    } else if (++beatsBehind >= MAX_BEATS_BEHIND) {
+      catchUpAgain();
+    }
+  }
+
+  /** If the node is behind, it is {@link #catchingUp} until it is nearly level, as at its start. */
+  synchronized void catchUpAgain() {
+    if (caughtUp && behindSince != NOT_BEHIND) {
+      caughtUp = false;
+      earlierFloor = new Overdue(NEARLY_LEVEL_NANOS);
     }
   }
 
@@ -467,7 +489,7 @@ final class Register {
     withheldThrough = through;
   }
 
-  /** Whether the node is behind, and has been ever since it started. */
+  /** Whether the node is behind, and has been ever since it started or fell far behind. */
   boolean catchingUp() {
     return !caughtUp && behindSince != NOT_BEHIND;
   }

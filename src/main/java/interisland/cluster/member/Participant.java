@@ -763,5 +763,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         leader,
         applier.applied(),
         ReplicatedMachine.NEWEST_FORMAT);
+    if (standing.isUnlisted()) {
+      readers.strand();
+    }
   }
 }

@@ -19,7 +19,7 @@ public interface Readers {
 
   /**
    * Comes again and again while this node has applied all that it has, and the island goes on under
-   * a leader whom it cannot hear or reach.
+   * a leader whom it cannot hear or reach. It also comes while the island does not list this node.
    */
   default void strand() {}
 

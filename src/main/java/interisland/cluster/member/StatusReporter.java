@@ -29,6 +29,7 @@ final class StatusReporter {
   private long freeBytes;
   private boolean ownDiskNearlyFull;
   private boolean wantsRoom;
+  private boolean unlisted;
   private volatile boolean diskNearlyFull;
   private volatile ClusterStatus status =
       new ClusterStatus(
@@ -52,6 +53,11 @@ final class StatusReporter {
    */
   boolean diskNearlyFull() {
     return diskNearlyFull;
+  }
+
+  /** Whether the newest voters that the last report knew of were without this node. */
+  boolean isUnlisted() {
+    return unlisted;
   }
 
   boolean ownDiskNearlyFull() {
@@ -148,8 +154,8 @@ final class StatusReporter {
         ownDiskNearlyFull
             || isNearlyFull(leader)
             || (voters.stream().anyMatch(this::isNearlyFull) && !majorityHasRoom(voters));
-    NodeAlarm.NOT_A_MEMBER.set(
-        !voters.isEmpty() && !voters.contains(self), environment.alarms(), self, self.address());
+    unlisted = !voters.isEmpty() && !voters.contains(self);
+    NodeAlarm.NOT_A_MEMBER.set(unlisted, environment.alarms(), self, self.address());
     List<ClusterStatus.Peer> others = peers.status(voters);
     Map<String, List<Alarm>> peerAlarms = new HashMap<>();
     for (ClusterStatus.Peer peer : others) {

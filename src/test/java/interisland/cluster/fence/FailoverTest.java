@@ -217,4 +217,51 @@ class FailoverTest {
     assertThat(restarted.fence.mayAnswer()).isTrue();
     assertThat(load(10).answered()).isEqualTo(10 * LOOKUPS_PER_MS);
   }
+
+  @Test
+  void aNodeThatStaysBehindFailsItsHealthCheckAloneUntilItIsLevel() {
+    Fence b = island.node("b").fence;
+    island.scheduler.runFor(1000);
+    leaveBehind();
+    island.scheduler.runFor(4000);
+    assertThat(b.mayAnswer()).as("while reads still wait").isTrue();
+
+    island.scheduler.runFor(1500);
+    assertThat(b.mayAnswer()).isFalse();
+    assertThat(island.node("a").fence.mayAnswer()).isTrue();
+    assertThat(island.node("c").fence.mayAnswer()).isTrue();
+    assertThat(load(100).answered()).isGreaterThan(90 * LOOKUPS_PER_MS);
+
+    b.publish(island.log.getLast());
+    assertThat(b.mayAnswer()).isTrue();
+  }
+
+  @Test
+  void aNodeThatTrailsALongDrainByFourSecondsPassesItsHealthCheckThroughout() {
+    Fence b = island.node("b").fence;
+    island.scheduler.runFor(1000);
+    leaveBehind();
+    for (int step = 0; step < 300; step++) {
+      var _ = island.node("a").fence.readAtLeast(island.commit());
+      b.publish(island.log.get(Math.max(0, island.log.size() - 40)));
+      island.scheduler.runFor(100);
+      assertThat(b.mayAnswer()).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeThatLacksAViewWhichWillNotComeFailsItsHealthCheckAtOnce() {
+    Fence b = island.node("b").fence;
+    island.scheduler.runFor(1000);
+    b.strand();
+    island.scheduler.runFor(1);
+    assertThat(b.mayAnswer()).isTrue();
+
+    leaveBehind();
+    b.strand();
+    island.scheduler.runFor(1);
+    assertThat(b.mayAnswer()).isFalse();
+    island.scheduler.runFor(1000);
+    assertThat(b.mayAnswer()).isFalse();
+  }
 }
