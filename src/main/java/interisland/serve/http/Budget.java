@@ -47,6 +47,12 @@ final class Budget {
       this.standing = standing;
     }
 
+    long held() {
+      synchronized (Budget.this) {
+        return held;
+      }
+    }
+
     /** Takes more, or with a negative number gives some back. */
     void add(long bytes) {
       synchronized (Budget.this) {
@@ -56,6 +62,20 @@ final class Budget {
           addWithoutToken(bytes);
         }
         held += bytes;
+      }
+    }
+
+    /**
+     * Refuses memory that the call can do without, unless it is free, and leaves the address room
+     * for its next call. That may come before this one has given its share back.
+     */
+    void requireSpare(long bytes) {
+      synchronized (Budget.this) {
+        if (held + bytes > half / PARTS) {
+          throw full("the calls of " + client.getHostAddress());
+        }
+        add(bytes);
+        add(-bytes);
       }
     }
 

@@ -109,6 +109,15 @@ public final class Call implements AutoCloseable {
     share.requireRoomToWait();
   }
 
+  /** See {@link Reply#requireRoom}. */
+  void requireRoomToReply(long bodyBytes) {
+    reply.requireRoom(bodyBytes);
+  }
+
+  long held() {
+    return share.held();
+  }
+
   /** Gives back some of what {@link #hold} has charged. */
   public void release(long bytes) {
     share.add(-bytes);

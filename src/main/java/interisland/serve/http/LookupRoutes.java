@@ -144,23 +144,37 @@ public final class LookupRoutes implements RouteGroup {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode answers = body.putArray("answers");
     body.put("epoch", collected.epoch());
-    long bytes = 0;
+    long bytes = Json.MAPPER.writeValueAsBytes(body).length;
     TicketReader.Slip held = null;
     // The loop goes on past a held entry, so that all the names which the page lacks are asked for.
     for (TicketReader.Slip slip : collected.slips()) {
       ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
-      Expectation missing = describe(call, answer, slip, collected.zones());
-      if (missing == null) {
-        holds.end(slip.id());
-      } else if (holds.holds(slip.id(), missing, replica.clock().now(), replica.loop().nanos())) {
-        held = held == null ? slip : held;
-      }
-      bytes += Json.MAPPER.writeValueAsBytes(answer).length;
-      if (bytes > MAX_PAGE_BYTES && (held != null || !answers.isEmpty())) {
-        break;
-      }
-      if (held == null) {
-        answers.add(answer);
+      long charged = call.held();
+      try {
+        Expectation missing = describe(call, answer, slip, collected.zones());
+        if (missing == null) {
+          holds.end(slip.id());
+        } else if (holds.holds(slip.id(), missing, replica.clock().now(), replica.loop().nanos())) {
+          held = held == null ? slip : held;
+        }
+        bytes += Json.MAPPER.writeValueAsBytes(answer).length + 1;
+        if (bytes > MAX_PAGE_BYTES && (held != null || !answers.isEmpty())) {
+          break;
+        }
+        if (held == null) {
+          if (!answers.isEmpty()) {
+            call.requireRoomToReply(bytes);
+          }
+          answers.add(answer);
+          charged = call.held();
+        }
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Refusal.Reason.TOO_MANY || (held == null && answers.isEmpty())) {
+          throw refusal;
+        }
+        break; // the page ends where the memory does
+      } finally {
+        call.release(call.held() - charged); // for an entry that is left out
       }
     }
     return new Page(body, answers.isEmpty() ? held : null);

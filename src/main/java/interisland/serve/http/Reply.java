@@ -91,6 +91,11 @@ final class Reply {
         response, true, body, hasBody ? Callback.from(discardBody, done::failed) : done);
   }
 
+  /** Refuses the call if the budget has no room to spare for a body of this length. */
+  void requireRoom(long bodyBytes) {
+    share.requireSpare(HELD_A_REPLY_BYTE * bodyBytes);
+  }
+
   /** A large reply may be refused for want of memory, unless it reports an order carried out. */
   void send(int status, String contentType, byte[] body) throws IOException {
     if (body.length > SMALL_REPLY_BYTES

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import interisland.base.codec.Json;
+import interisland.base.heap.HeapBudget;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.ticket.Island;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class ApiServerTest {
@@ -228,6 +231,19 @@ class ApiServerTest {
         assertThat(answer.get("seq").asInt()).isEqualTo(++seq);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 80})
+  void anInboxPageEndsWhereTheMemoryDoes(int heapMiB, @TempDir Path folder) throws IOException {
+    island.close();
+    island =
+        new LiveIsland(
+            folder,
+            Optional.empty(),
+            Access.PRIVATE_NETWORKS,
+            new HeapBudget((long) heapMiB << 20));
+    anInboxOfLargeAnswersComesInSmallPages();
   }
 
   @Test

@@ -3,6 +3,7 @@ package interisland.serve.http;
 import interisland.base.health.Alarms;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.SystemClock;
@@ -79,6 +80,11 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   private long position;
 
   LiveIsland(Path folder, Optional<SSLContext> tls, List<Network> networks) throws IOException {
+    this(folder, tls, networks, HeapBudget.PROCESS);
+  }
+
+  LiveIsland(Path folder, Optional<SSLContext> tls, List<Network> networks, HeapBudget heap)
+      throws IOException {
     disk = new RocksDisk(folder);
     store = disk.openCopy(null, folder.resolve("store"));
     ZoneTables zones = new ZoneTables();
@@ -102,7 +108,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
     updateRoutes = new UpdateRoutes(new Updater(updates, this));
     server =
         new ApiServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            ApiServer.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
             tls,
             access,
             List.of(
@@ -115,7 +121,8 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
                     this,
                     tickets,
                     partials,
-                    () -> Health.of("mars", "mars-1", current, Map.of()))));
+                    () -> Health.of("mars", "mars-1", current, Map.of()))),
+            heap);
   }
 
   void install(String origin, Zone zone) {
