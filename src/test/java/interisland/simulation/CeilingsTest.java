@@ -33,6 +33,7 @@ import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -237,6 +238,15 @@ class CeilingsTest {
     assertThat(serial(SHOP)).isGreaterThan(410_000_000);
     assertThat(isReused(SHOP)).as("its file may be an older one").isTrue();
     assertThat(isReused(EARTH)).isFalse();
+  }
+
+  @Test
+  void twoRestoresOfOneBackupGiveDifferentSerialsHoweverCloseTheyAre() {
+    Path backup = backUp();
+    IntSupplier restore =
+        () -> earth.restoreClosed(backup, earth.machines(), 0, Map.of()).zones().getFirst().after();
+
+    assertThat(IntStream.generate(restore).limit(3).toArray()).isSorted().doesNotHaveDuplicates();
   }
 
   @ParameterizedTest

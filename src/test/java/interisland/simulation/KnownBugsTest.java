@@ -15,11 +15,8 @@ import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Future;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -150,27 +147,6 @@ class KnownBugsTest {
 
     assertThat(world.runUntil(node::serves, 10_000)).isTrue();
     assertThat(served).as("fast-clock-delays-start").isTrue();
-  }
-
-  /** A ceiling rises by one in 100 ms, and a restore gives the serial above it. */
-  @Test
-  @KnownBug("two-restores-in-an-instant")
-  void twoRestoresOfOneBackupGiveDifferentSerialsHoweverCloseTheyAre() {
-    start(1);
-    Path backup;
-    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
-      backup = Operator.copy(pinned.folder());
-    }
-    Site earth = world.site("earth");
-    IntSupplier restore =
-        () -> earth.restoreClosed(backup, earth.machines(), 0, Map.of()).zones().getFirst().after();
-
-    int first = restore.getAsInt();
-    int atOnce = restore.getAsInt();
-    world.run(100);
-
-    assertThat(restore.getAsInt()).isGreaterThan(atOnce);
-    assertThat(atOnce).as("two-restores-in-an-instant").isGreaterThan(first);
   }
 
   /**

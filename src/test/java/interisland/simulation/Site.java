@@ -106,10 +106,10 @@ public final class Site {
       machine.disk = new MemoryDisk();
     }
     world.space.beginCapsAgain(name());
-    world.skip(1);
+    long time = Restoration.awaitTime(world::now, world::skip);
     voters = onto.stream().map(machine -> machine.member).toList();
     votersAt = 0;
-    var restoration = new Restoration(name(), world.now(), voters, leap, serials);
+    var restoration = new Restoration(name(), time, voters, leap, serials);
     var outcomes =
         onto.stream()
             .map(machine -> restoration.found(machine.disk, checkpoint, CheapCurves.INSTANCE))

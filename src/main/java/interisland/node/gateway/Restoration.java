@@ -4,6 +4,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
+import interisland.base.time.MissionClock;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedMachine;
@@ -12,12 +13,14 @@ import interisland.cluster.member.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.Leaps;
 import interisland.zone.Zone;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,17 @@ public record Restoration(
   public Restoration(
       String island, long time, List<Member> voters, int leap, Map<Name, Integer> serials) {
     this(island, time, time, voters, leap, serials);
+  }
+
+  /**
+   * Waits until every ceiling has risen, and gives the time for a new restore. Its serials then
+   * pass those of any earlier restore from the same checkpoint, however recent.
+   *
+   * @param pause lets so many milliseconds pass
+   */
+  public static long awaitTime(MissionClock clock, LongConsumer pause) {
+    pause.accept(Leaps.STEP_MS);
+    return clock.now();
   }
 
   /** An own zone's serial in the checkpoint, and from now on. */

@@ -22,6 +22,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's data folder while its node is not running, and what an operator can do to it. */
@@ -145,7 +147,13 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
-    long now = config.clock().now();
+    long now =
+        Restoration.awaitTime(
+            config.clock(),
+            ms ->
+                new CompletableFuture<>()
+                    .completeOnTimeout(true, ms, TimeUnit.MILLISECONDS)
+                    .join());
     long epoch = choices.epoch() == null ? now : choices.epoch();
     // Ceilings rise with the state's age, which is then unknown.
     if (epoch < asOf && choices.leap() == null) {

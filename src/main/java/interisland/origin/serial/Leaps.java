@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * islands stand in. It keeps nothing in memory, and the state loop owns it.
  */
 public final class Leaps {
+  /** Two restores that are this far apart in mission time give different serials. */
+  public static final long STEP_MS = Line.MS_A_SERIAL;
+
   /** How far serials move on if no ceiling bounds the life that was lost. */
   public static final int REBUILT = 1_000_000_000;
 

@@ -18,7 +18,7 @@ record Line(int pin, long start, long earlierStart, long round, long floor) {
   static final long NO_FLOOR = -(1L << 40);
 
   /** Ten serials a second. */
-  private static final long MS_A_SERIAL = 100;
+  static final long MS_A_SERIAL = 100;
 
   /** A line whose ceiling is at this height now. */
   static Line through(int pin, long ceiling, long now) {
