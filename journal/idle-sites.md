@@ -50,7 +50,7 @@ The rest is mostly ticks of half a second in four loops. Slowing them would dela
 
 `CrowdTest.aBulkChangeCrossesTheLinkToAnOrbiterOnce` fails there: ten followers cost 1.36 times the bytes of one, and the limit is 1.3. That was not traced. The branch's process tests have not been run.
 
-The changes shift the simulation's random draws and timers. Two other tests failed for that, and had passed by luck. Both mends are on the branch alone.
+The changes shift the simulation's random draws and timers. Two other tests failed for that, and had passed by luck. [Both are now mended](bugs/tests-that-passed-by-luck.md) in the product too.
 
 - A test of an island that was formed again failed at once. With the old code it also failed at 9 of 22 other moments. Its stand-in transport delivers in an entry with no command, which left the polls dozing.
   Every entry now ends the doze briefly, and all 22 pass.

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a fleet costs, in bytes and rows. */
 class FleetTest {
@@ -51,14 +51,14 @@ class FleetTest {
 
   /** At a site that keeps deposits, and at one that does not. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet(int at) {
-    assertThat(bytesOfAJoinUnderOwnSuffix(60, at))
-        .isLessThan(bytesOfAJoinUnderOwnSuffix(12, at) + 50);
+  @CsvSource({"0, 1", "1, 1", "1, 10"})
+  void aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet(int at, int seed) {
+    assertThat(bytesOfAJoinUnderOwnSuffix(60, at, seed))
+        .isLessThan(bytesOfAJoinUnderOwnSuffix(12, at, seed) + 50);
   }
 
-  private static long bytesOfAJoinUnderOwnSuffix(int sites, int at) {
-    Fleet fleet = new Fleet(sites, 100, 1, Name.of("fleet."));
+  private static long bytesOfAJoinUnderOwnSuffix(int sites, int at, int seed) {
+    Fleet fleet = new Fleet(sites, 100, seed, Name.of("fleet."));
     fleet.world.run(20 * SECOND);
     Site site = fleet.sites.get(at);
     long before = fleet.bytesTo(site);

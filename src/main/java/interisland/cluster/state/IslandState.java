@@ -209,6 +209,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   void begin(long entry, long missionTime, long elapsed) {
+    doze.stir();
     proposedAt = elapsed;
     position = entry;
     time = missionTime;
@@ -217,7 +218,6 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private <C extends Command<?>> Object apply(StateModule<C> subject, byte[] bytes, int from) {
     C command = Cbor.decode(bytes, from, subject.commands());
     quarantine.applying(position, command.getClass());
-    doze.stir();
     return subject.apply(command);
   }
 

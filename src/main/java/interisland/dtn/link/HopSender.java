@@ -606,7 +606,11 @@ final class HopSender implements OutboundSession.Outcomes {
         if (leavesAlone(read, now)) {
           lastWasUncoded = false;
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
-          copies.add(frame, window, firstCopyMs(timing), timing.answer(now).isPresent());
+          copies.add(
+              frame,
+              window,
+              firstCopyMs(timing) + timing.gatheringMs(read),
+              timing.answer(now).isPresent());
           return frame;
         }
         schedule.sent(1);

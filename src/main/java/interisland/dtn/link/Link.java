@@ -61,6 +61,9 @@ public final class Link {
     CompletableFuture<?> caughtUp();
   }
 
+  /** How long a node with many neighbours may gather what no host waits for, before it logs it. */
+  public static final long MAX_CROWD_GATHER_MS = 500;
+
   /** Bounds what a new leader sends again. */
   private static final long PROGRESS_MS = 500;
 

@@ -216,4 +216,11 @@ final class Timing {
         .max()
         .orElse(0);
   }
+
+  /** How long headquarters may hold this packet before it reports it, if we are a fleet's site. */
+  long gatheringMs(Packet packet) {
+    return packet.priority() == Packet.ACK_PRIORITY && topology.federation().excerpt() != null
+        ? Link.MAX_CROWD_GATHER_MS
+        : 0;
+  }
 }

@@ -59,8 +59,6 @@ final class PacketBuffer implements Link.Keeper {
    */
   private static final int FEW_NEIGHBOURS = 16;
 
-  private static final long MAX_CROWD_GATHER_MS = 500;
-
   private record Id(String neighbour, int session, long sequence) {
     static Id of(Arrival arrival) {
       return new Id(arrival.neighbour(), arrival.session(), arrival.sequence());
@@ -171,10 +169,10 @@ final class PacketBuffer implements Link.Keeper {
     Topology known = topology.get();
     int crowd = known.routes().plan().neighbourCount(known.self()) - FEW_NEIGHBOURS;
     long crowdMs =
-        (long) (Math.min(MAX_CROWD_GATHER_MS, GATHER_MS * crowd) / replica.clock().speed());
+        (long) (Math.min(Link.MAX_CROWD_GATHER_MS, GATHER_MS * crowd) / replica.clock().speed());
     return line.awaited
         ? line.gatherMs
-        : Math.max(line.gatherMs, Math.min(MAX_CROWD_GATHER_MS, crowdMs));
+        : Math.max(line.gatherMs, Math.min(Link.MAX_CROWD_GATHER_MS, crowdMs));
   }
 
   private void proposeIn(long delayMs, Line line) {

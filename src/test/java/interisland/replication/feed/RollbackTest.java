@@ -131,13 +131,14 @@ class RollbackTest {
     sea.awaitEqual("earth", back, hub, ceres);
   }
 
-  @Test
-  void anIslandThatWasFormedAgainWithholdsAKeptCopyUntilItIsCurrent() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3039, 20_260, 40_520})
+  void anIslandThatWasFormedAgainWithholdsAKeptCopyUntilItIsCurrent(int laterMs) {
     Archipelago sea = new Archipelago("earth-luna");
     Island earth = sea.found("earth", "luna.");
     sea.awaitEqual("earth", earth, sea.found("luna", "earth."));
     earth.edit("earth", 20, 20, 250);
-    sea.run(70_000);
+    sea.run(70_000 + laterMs);
     sea.network.bytesPerSecond = 10_000;
 
     Island luna = sea.found("luna", "earth.");
