@@ -216,6 +216,10 @@ class ApiServerTest {
 
   @Test
   void anInboxOfLargeAnswersComesInSmallPages() {
+    assertLargeAnswersComeInPages();
+  }
+
+  private void assertLargeAnswersComeInPages() {
     for (int i = 0; i < 20; i++) {
       assertThat(get("/v1/lookup?name=h" + i + ".cdn.earth").code).isEqualTo(202);
     }
@@ -243,7 +247,7 @@ class ApiServerTest {
             Optional.empty(),
             Access.PRIVATE_NETWORKS,
             new HeapBudget((long) heapMiB << 20));
-    anInboxOfLargeAnswersComesInSmallPages();
+    assertLargeAnswersComeInPages();
   }
 
   @Test
