@@ -32,6 +32,9 @@ All 30 of its seeds fail on the code before the rule, and 200 pass with it.
 The seeds found a hole in the first design: a parent's seal was taken while its child's, in the same reply, was refused for a repair.
 The first guess was that the child's section came in a later reply. That can happen too by reading, and the empty section covers it, but no test reaches it.
 
+Seed 36 of the main simulation found another: a reply that was dated by a clock 15 hours ahead kept its remnant after the clock was set back.
+Such a remnant now also ends with a list that is known to have been made since the reply arrived.
+
 ## Cost
 
 - On the link, a seam is its name and 3 to 12 bytes. A zone's seams, 17 at most, go with a complete list and again when one is added. An empty section is the apex and about 3 bytes.

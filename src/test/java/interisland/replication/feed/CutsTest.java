@@ -234,6 +234,22 @@ class CutsTest {
         .isEqualTo(Answer.Status.MISS);
   }
 
+  @Test
+  void aRemovedZoneGoesThoughItsLastReplyWasDatedAhead() {
+    earth.add(FARM, NAMES);
+    earth.island.clockErrorMs = 86_400_000;
+    expect(mars, WWW, Answer.Status.OK);
+    cutOff.add("hub");
+    earth.merge(EARTH, FARM, NAMES);
+    sea.run(3000);
+    earth.island.clockErrorMs = 0;
+    sea.run(3000);
+    earth.island.order(new FeedCommand.Heartbeat());
+    cutOff.clear();
+
+    expect(mars, WWW, Answer.Status.OK);
+  }
+
   /** Has Mars hold many names that one wildcard answers. */
   private void holdUnderWildcard(String apex, int names) {
     earth.update(apex, List.of(), List.of("*.any." + apex));

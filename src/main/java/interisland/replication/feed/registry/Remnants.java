@@ -51,7 +51,11 @@ public record Remnants(Context context, Replicas replicas) {
    * @param time of the reply, by the clock that also dates the origin's lists
    */
   public void toldOf(Feed feed, Name apex, long time) {
-    context.store().put(replyKey(feed, apex), new ByteWriter().varint(time).toBytes());
+    context
+        .store()
+        .put(
+            replyKey(feed, apex),
+            new ByteWriter().varint(time).varint(context.replica().time()).toBytes());
     if (feed.catalog.get(apex) == null) {
       feed.remnants.add(apex, Heir.listAfter(time));
     }
@@ -78,6 +82,21 @@ public record Remnants(Context context, Replicas replicas) {
   private long lastReply(Feed feed, Name apex) {
     byte[] row = context.store().get(replyKey(feed, apex));
     return row == null ? 0 : new ByteReader(row).varint();
+  }
+
+  /**
+   * Whether the last reply was dated by a clock that was ahead, and the list is known to have been
+   * made since it arrived. That clock may have been set back.
+   */
+  private boolean isListedSinceArrival(Feed feed, Name apex) {
+    byte[] row = context.store().get(replyKey(feed, apex));
+    if (row == null || !feed.listed()) {
+      return false;
+    }
+    ByteReader in = new ByteReader(row);
+    long stated = in.varint();
+    long arrivedAt = in.varint();
+    return stated > arrivedAt && feed.heartbeat.madeAfter().time() > arrivedAt;
   }
 
   private static byte[] replyKey(Feed feed, Name apex) {
@@ -187,7 +206,8 @@ public record Remnants(Context context, Replicas replicas) {
 
   /** The list, or the zone above and its sequence, that a remnant still waits for, or null. */
   private @Nullable Heir awaited(Feed feed, Name apex, Heir known) {
-    if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)) {
+    if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)
+        && !isListedSinceArrival(feed, apex)) {
       return known;
     }
     for (Name name = apex; !name.isRoot(); ) {
