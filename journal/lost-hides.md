@@ -24,6 +24,7 @@ Only the last was built. The others were ruled out by reading.
 That goes on the same channel as its next opening, so the origin acts on it before it lists anything to that island.
 
 The origin ignores a zone that went no later than its backup's last heartbeat, or that it has published since the restore. It waits for nobody, and concludes nothing from silence.
+An order [during a recovery](bugs/hide_before_resume_is_lost_at_next_restore.md) needs the numbers of the earlier epoch.
 
 ## What it costs
 

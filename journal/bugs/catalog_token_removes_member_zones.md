@@ -13,3 +13,7 @@ Script: `catalog_token_removes_member_zones`. Found by an independent check of 0
 **Cost.** None: every other order about a catalog needed that right already.
 
 **Rejected.** Checking the right for each member. Which members go is known only after the next transfer.
+
+## What an independent check then tried
+
+An independent check reran the script, and no member was removed. It read the route and the command, which carries the caller's right. It tried no other input.

@@ -13,3 +13,7 @@ Script: `hide_of_a_host_says_hidden`. Found by an independent check of 0.5.0.
 **Cost.** A parent's delegation of a hidden zone is reported too.
 
 **Rejected.** Refusing the order. The way to make hosts private is to hide their future zone first and then split it off, and a refusal would force the other order, which leaks.
+
+## What an independent check then tried
+
+An independent check hid a host, an empty name above a host, a wildcard over hosts, a host of a local zone and whole zones. `hide`, `publish` and `resume` gave `NOT hidden` for just the first three. A host that is answered by a wildcard record gets no such line, nor does a published zone below a hidden one, and another island read both.

@@ -13,3 +13,7 @@ Script: `no_wait_undoes_saved_except`. Known bug KW8, in part. Found by an indep
 **Cost.** An operator who resumes in stages must name the later suffixes.
 
 **Wrong guess.** The first version took everything that still waited for left out. That also caught a suffix which arrives while the order is saved, and which no order had passed over.
+
+## What an independent check then tried
+
+An independent check saved an `--except` and a list of suffixes, killed the gateway, and gave `--all --no-wait`. Both held. It found three cases that the fix missed: a zone that is no suffix is resumed after a second restore, what 0.5.0 left out is resumed after the upgrade, and a list of suffixes does not narrow a saved `--all`.

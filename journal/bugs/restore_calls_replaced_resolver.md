@@ -11,3 +11,7 @@ Script: `restore_calls_replaced_resolver`. Found by an independent check of 0.5.
 **Test.** `OrderReachIT.resumeShowsAllThatTheBackupPutsBackInForce`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check restored a headquarters with a resolver for the root, and `resume` listed its address. In a rerun of the script, the replaced resolver got no query.

@@ -11,3 +11,7 @@ Script: `restore_readmits_removed_secondary`. Found by an independent check of 0
 **Test.** `OrderReachIT.resumeShowsAllThatTheBackupPutsBackInForce` and `NotifierTest.aRestoredSecondaryIsNeitherNotifiedNorAdmittedBeforeResume`.
 
 **Cost.** A keyless secondary of replicas waits for `resume`.
+
+## What an independent check then tried
+
+An independent check restored a headquarters with a keyless secondary, a local zone and a site, and `resume` listed each. The secondary got no NOTIFY before `resume`. It got one soon after, and could then copy the zone.

@@ -11,3 +11,7 @@ Script: `rolled_back_ticket_shows_another_hosts_name`. Found by an independent c
 **Test.** `AnsweredTicketsTest.aNumberThatIsGivenOutAgainMakesAnotherIdForAnotherHostOrQuestion`.
 
 **Cost.** Two bytes for each such ticket.
+
+## What an independent check then tried
+
+An independent check had 0.5.0 issue seven tickets, first and repeated ones, and killed it with four just issued. After the upgrade all seven IDs held, and each was in the inbox once. The script also passed.

@@ -14,3 +14,7 @@ Script: `salvage_publishes_zone_that_config_hides`. Found by an independent chec
 
 **A related lead.** Once, a scripted `resume --all` beat a `hide` that was only in the last-started gateway's config. Reading showed two gaps, both now closed: a proposal that failed during the election waited 2 s for its retry, and a gateway could take `resume` before it had looked at its own config. Neither race has a test of its own.
 In three restores of three gateways, with the pattern in the third config alone, it was in force by the time that all three answered. A gateway that has not yet joined cannot tell the others of its config, so the manual asks for the patterns in every config.
+
+## What an independent check then tried
+
+An independent check reran the script, and one that kills `restore --replace` near its end. In both the config's pattern was hidden again, and the neighbour got NXDOMAIN. It did not try three gateways.

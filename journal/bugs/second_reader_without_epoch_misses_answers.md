@@ -6,12 +6,14 @@ Script: `second_reader_without_epoch_misses_answers`. Known bug KW24. Found by t
 
 **Cause.** Any place up to the inbox's end was taken to be of the new numbers.
 
-**Fix.** `ReaderPlaces` keeps the last page of each reader that sends no `epoch`. A place past the backup's end and within none of those pages gets the 409. An island that finds that it was formed again now treats its inboxes as restored.
+**Fixed in part.** An island that finds that it was formed again now treats its inboxes as restored (`EarlierLifeTest.itSendsBackAReaderOfAnInboxFromItsEarlierLife`).
 
-**Test.** `AnsweredTicketsTest.aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn` and the three after it, and `EarlierLifeTest.itSendsBackAReaderOfAnInboxFromItsEarlierLife`.
-
-**Cost.** For 30 days from an inbox's first answer after a restore, a reader without `epoch` costs up to two log entries a page, and is refused while the log takes none. Of two such readers, one may be sent back needlessly when the other repeats a call.
+**Tried, and undone.** The island kept the last page of each reader that sent no `epoch`, and gave the 409 for a place outside those pages. The script passed, but [a lone reader got answers twice](lone_reader_is_sent_back_after_its_crash.md).
 
 **Rejected.** Refusing every place without `epoch`: a lone reader that follows the manual would never get through. Taking only the exact ends of pages: a reader that handles part of a page would be sent back for ever. Keeping every end that was given out: a waiting reader is given each number as an end.
 
-**Still open** (`second-reader-at-first-readers-place`, in `AnsweredTicketsTest`). If the old place is within the first reader's last page, the call is the same as the first reader's repeat, and no rule can refuse one and serve the other. A reader without `epoch` that sleeps through two restores is also checked only against the last.
+**Still open** (`second-reader-without-epoch`, in `AnsweredTicketsTest`), and the script fails. Its calls are `after=5`, `0`, `30` and `20`. A lone reader that reads to the end, handles 20 answers and restarts makes the same calls, so no rule serves both. Readers that share an inbox must send `epoch`, as in 0.5.0.
+
+## What an independent check then tried
+
+An independent check ran a lone reader without `epoch` through a restore, and through a restore under 0.5.0 followed by the upgrade. It got every answer in both. The fix caused one bug: a reader that has read to the empty page, and starts again from the place before its last answers, gets a second 409. It then handled 20 answers twice, which it does not under 0.5.0.

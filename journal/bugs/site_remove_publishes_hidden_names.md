@@ -13,3 +13,7 @@ Script: `site_remove_publishes_hidden_names`. Found by the review of the limits 
 **Cost.** Such a headquarters needs one `publish --suffix` for each removed site. Until then it answers for those names only to its own hosts.
 
 **Rejected.** Always closing: with no way to fetch the names nothing can leak, and the manual promises that headquarters then answers for them. Hiding the suffix by a pattern: a later zone or site of that name would be hidden with no order.
+
+## What an independent check then tried
+
+An independent check removed a site of a headquarters with no resolver, and its suffix opened with no alarm. With a resolver, both suffixes of another site stayed closed, also through `publish --suffix .`, a restore and `resume --all`. Headquarters answered its own hosts meanwhile, and a site got the names once the suffix was opened.

@@ -13,3 +13,7 @@ Script: `zone_token_publishes_whole_suffix`. Found by an independent check of 0.
 **Cost.** Such a token must also list `*.SUFFIX`.
 
 **Other orders.** Every route that a limited token may call was read. Only [`rewind`](catalog_token_removes_member_zones.md) also reached other zones. `zone remove` already refuses a resolver's or a primary's zone.
+
+## What an independent check then tried
+
+An independent check tried six tokens on a closed suffix, with and without `--suffix`, and with its name in another case. Tokens for only the zones below it, for the suffix and a narrower or unrelated wildcard, and for the root zone alone were refused. A wildcard above the suffix opened it, and a token for the suffix and its wildcard was accepted.

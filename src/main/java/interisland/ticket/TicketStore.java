@@ -240,7 +240,7 @@ final class TicketStore {
     return gone;
   }
 
-  @Nullable Ticket answerAt(byte[] inbox, long seq) {
+  private @Nullable Ticket answerAt(byte[] inbox, long seq) {
     return newest(
         answered,
         hashOfSeq(inbox, seq),

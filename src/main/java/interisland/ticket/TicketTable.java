@@ -40,9 +40,7 @@ enum TicketTable {
   /** How far the first of each kind of {@link Wakes} has got. */
   WAKING(22),
   /** For each table of counts, a queue of its {@link RecentCounts}. */
-  RECENT_COUNTS(23),
-  /** Inbox, to its {@link ReaderPlaces}. */
-  READERS(24);
+  RECENT_COUNTS(23);
 
   private final int code;
 

@@ -423,33 +423,27 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  void aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn(@TempDir Path folder) {
-    answer(2);
+  void aLoneReaderWithNoEpochMayGoBackToAnyPlaceThatItWasGiven() {
     restore(2);
-    for (int seq = 2; seq < 7; seq++) {
-      answer(1);
-      assertThat(read(seq)).hasSize(1);
+    assertSentBack(() -> read(20), 0, 0);
+    for (int seq = 0; seq < 9; seq += 3) {
+      answer(3);
+      assertThat(read(seq)).hasSize(3);
     }
-    assertThat(read(7)).isEmpty();
-    answer(2);
-    mars.replica.restart(folder);
 
-    for (int stale : List.of(3, 6, 8, 9)) {
-      assertSentBack(() -> read(stale), 2, 0);
+    for (int saved : List.of(6, 3, 8, 1)) {
+      assertThat(read(9)).isEmpty();
+      assertThat(read(saved)).hasSize(9 - saved);
     }
-    assertThat(read(2)).hasSize(7);
-    assertThat(read(9)).isEmpty();
-    assertThat(read(7)).hasSize(2);
-    assertSentBack(() -> read(6), 2, 0);
   }
 
   @Test
-  void soItIsIfTheFirstSendsItsEpoch() {
+  void soMayOneThatSavedItsPlaceButNotItsEpoch() {
     restore(2);
     answer(5);
     assertThat(read(0, 0).slips()).hasSize(5);
 
-    assertSentBack(() -> read(3), 0, 0);
+    assertThat(read(3)).hasSize(2);
   }
 
   @Test
@@ -480,15 +474,15 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  @KnownBug("second-reader-at-first-readers-place")
-  void soItIsIfItsOldPlaceIsWhereTheFirstReaderIsNow() {
+  @KnownBug("second-reader-without-epoch")
+  void aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn() {
     restore(2);
     answer(3);
     assertThat(read(0)).hasSize(3);
     assertThat(read(3)).isEmpty();
 
-    assertThat(catchThrowable(() -> read(3)))
-        .as("second-reader-at-first-readers-place")
+    assertThat(catchThrowable(() -> read(2)))
+        .as("second-reader-without-epoch")
         .isInstanceOf(Refusal.class);
   }
 

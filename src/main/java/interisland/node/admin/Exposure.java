@@ -7,6 +7,8 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A hidden pattern whose names other islands can read all the same. A pattern chooses only whole
@@ -21,9 +23,10 @@ record Exposure(ZonePattern pattern, Name zone) {
       for (Name apex = pattern.base(); ; apex = apex.parent()) {
         Zone zone = zones.get(apex);
         if (zone != null
-            && zone.info().origin().equals(island.state().island())
-            && !island.feeds().isHidden(apex)
-            && (zone.whole() ? hasNames(zone, pattern) : fetches(island, zone, pattern))) {
+            && isPublished(island, zone)
+            && (zone.whole()
+                ? hasNames(zone, pattern) || hasWildcardFor(zones, zone, pattern.base())
+                : fetches(island, zone, pattern))) {
           found.add(new Exposure(pattern, apex));
         }
         if (apex.isRoot()) {
@@ -31,7 +34,36 @@ record Exposure(ZonePattern pattern, Name zone) {
         }
       }
     }
+    found.addAll(zonesBelow(island, zones, Set.copyOf(hidden)));
     return found;
+  }
+
+  private static boolean isPublished(Island island, Zone zone) {
+    return zone.info().origin().equals(island.state().island())
+        && !island.feeds().isHidden(zone.apex());
+  }
+
+  /** A pattern with no star chooses none of the zones below its name. */
+  private static List<Exposure> zonesBelow(Island island, Zones zones, Set<ZonePattern> hidden) {
+    return zones.all().stream()
+        .filter(zone -> isPublished(island, zone))
+        .flatMap(
+            zone ->
+                Stream.iterate(zone.apex(), name -> !name.isRoot(), Name::parent)
+                    .map(name -> new ZonePattern(name.parent()))
+                    .filter(hidden::contains)
+                    .map(pattern -> new Exposure(pattern, zone.apex())))
+        .toList();
+  }
+
+  /** Whether a wildcard of the zone answers, here as elsewhere, for a name that it lacks. */
+  private static boolean hasWildcardFor(Zones zones, Zone zone, Name absent) {
+    for (Name name = absent; zones.get(name) == null; name = name.parent()) {
+      if (zone.exists(name.parent())) {
+        return zone.exists(ZonePattern.below(name.parent()).name());
+      }
+    }
+    return false;
   }
 
   /** A copy has all of a zone's records, also those under another zone's apex. */

@@ -17,9 +17,11 @@ import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -64,9 +66,13 @@ public final class OwnSuffixes implements StateModule<Resume> {
     /** What the orders to resume have not resumed. */
     Switches awaiting = Switches.allOff();
 
-    /** The names that those orders could have resumed, and left out. */
+    /** While the island is paused, the names that were left out before the restore. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> leftOut = new TreeSet<>();
+
+    /** The closed suffixes that the zone list waits for. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<Name> holdingList = new TreeSet<>();
 
     /** What is to be resumed, and left out, once the island has its forgotten joins back. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -185,11 +191,11 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /**
-   * Whether the zone list must stay unsent. It would offer other islands a new epoch with no zones,
-   * and adopting that would delete their copies.
+   * Whether the zone list must stay unsent. It would offer other islands a new epoch that lacks
+   * zones, and adopting that would delete their copies.
    */
   public boolean isSilent() {
-    return state.silent;
+    return state.silent || state.holdingList.stream().anyMatch(this::isOurs);
   }
 
   /** Rises whenever {@link #isClosed} may have changed for any name. */
@@ -229,7 +235,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
 
   /** The suffixes, and the zones that were left out, which an order to resume can name. */
   public List<Name> awaiting() {
-    return Stream.concat(all().stream(), state.awaiting.on().stream())
+    Set<Name> excepted = state.ordered == null ? Set.of() : state.ordered.off();
+    return Stream.of(all(), state.awaiting.on(), state.leftOut, excepted)
+        .flatMap(Collection::stream)
         .filter(name -> awaitsResume(name) && isOurs(name))
         .distinct()
         .sorted()
@@ -239,11 +247,11 @@ public final class OwnSuffixes implements StateModule<Resume> {
   /** Those of {@link #awaiting} that an order has left out. Only their own name resumes them. */
   public List<Name> leftOut() {
     return awaiting().stream()
-        .filter(name -> state.ordered == null || !state.ordered.on().contains(name))
         .filter(
             name ->
-                state.leftOut.contains(name)
-                    || (state.ordered != null && state.ordered.off().contains(name)))
+                state.ordered == null
+                    ? !state.paused || state.leftOut.contains(name)
+                    : !state.ordered.on().contains(name))
         .toList();
   }
 
@@ -275,6 +283,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
     state.closed.set(suffix, closed || state.restored, all());
     state.awaiting.set(suffix, false, all());
     state.leftOut.remove(suffix);
+    state.holdingList.remove(suffix);
     save();
     barZones();
   }
@@ -285,9 +294,16 @@ public final class OwnSuffixes implements StateModule<Resume> {
     save();
   }
 
+  /** Closes a suffix, and keeps the island {@linkplain #isSilent silent} until it is opened. */
+  public void closeAndHoldList(Name suffix) {
+    state.holdingList.add(suffix);
+    close(suffix);
+  }
+
   /** Lets the zones of a {@linkplain #closed closed} suffix leave. Only in a command. */
   public void open(Name suffix) {
     state.closed.set(suffix, false, all());
+    state.holdingList.remove(suffix);
     state.silent = state.paused;
     save();
   }
@@ -365,10 +381,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
                         : order.suffixes().contains(name))
             .filter(name -> !order.except().contains(name))
             .toList();
-    if (state.paused || !resumed.isEmpty()) {
+    if (state.paused || state.ordered != null || !resumed.isEmpty()) {
       Switches ordered = state.ordered == null ? Switches.allOff() : state.ordered;
-      awaiting.forEach(
-          name -> ordered.put(name, resumed.contains(name) || ordered.on().contains(name)));
+      awaiting.forEach(name -> ordered.put(name, resumed.contains(name)));
       order.except().forEach(name -> ordered.put(name, false));
       if (awaitsJoins.getAsBoolean() && !order.noWait()) {
         state.ordered = ordered;
@@ -385,8 +400,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
     Stream.concat(awaiting().stream(), ordered.off().stream())
         .forEach(name -> state.awaiting.put(name, true));
     ordered.on().forEach(name -> state.awaiting.put(name, false));
-    state.leftOut.addAll(ordered.off());
-    state.leftOut.removeAll(ordered.on());
+    state.leftOut.clear();
     state.ordered = null;
     state.paused = false;
     state.silent = false;

@@ -145,7 +145,7 @@ final class Sessions implements Transport.Reader {
           knewEarlierEpoch(from);
         }
         if (origin.equals(context.island())) {
-          lostHides().opened(from);
+          lostHides().opened(from, open.epoch());
         }
         if (!origin.equals(from)) {
           serving.open(registry.get().follow(origin), from, control.session(), open);
@@ -221,6 +221,7 @@ final class Sessions implements Transport.Reader {
       case Control.Forgotten asked -> forgotten().answer(from, asked.apexes());
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Hid hid -> lostHides().note(from, hid);
+      case Control.Dropped question -> lostHides().answer(from, question);
       case Control.SawHidden report -> hideAgain(from, report);
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);

@@ -103,6 +103,21 @@ class OrderReachIT {
   }
 
   @Test
+  void hideAlsoNamesAWildcardsZoneAndAZoneBelowAHiddenOne() throws Exception {
+    try (Drill drill = Drill.up("reach-below", 1, 1)) {
+      drill.add(NODE, "*.library.earth.");
+
+      String said = order(drill, "hide", "earth.", "a.payroll.library.earth.");
+
+      assertThat(said.lines().filter(line -> line.startsWith("NOT hidden")))
+          .satisfiesExactlyInAnyOrder(
+              line -> assertThat(line).contains("zone library.earth. ", "below earth."),
+              line -> assertThat(line).contains("zone library.earth. ", "below a.payroll."));
+      assertThat(order(drill, "hide", "*.earth.")).doesNotContain("NOT hidden");
+    }
+  }
+
+  @Test
   void resumeShowsAllThatTheBackupPutsBackInForce() throws Exception {
     try (Drill drill = Drill.up("reach-resume", 1, 1)) {
       String resolver = unusedAddress();

@@ -2,6 +2,7 @@ package interisland.origin.suffixes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.Cbor;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
@@ -10,6 +11,7 @@ import interisland.federation.Party;
 import interisland.zone.ZoneTables;
 import interisland.zone.journal.StoredLedger;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OwnSuffixesTest {
   private static final Name HQ = Name.of("hq.");
   private static final Name DEPOT = Name.of("depot.");
+  private static final Resume ALL_NOW = new Resume(List.of(), List.of(), true);
   private static final Federation FEDERATION =
       new Federation(
           List.of(new Party("hq", 1, Party.Kind.ISLAND, List.of(HQ, DEPOT), List.of())), List.of());
@@ -52,5 +55,64 @@ class OwnSuffixesTest {
     assertThat(suffixes.leftOut()).containsExactly(DEPOT);
     assertThat(give(new Resume(List.of(DEPOT), List.of()))).isEmpty();
     assertThat(give(new Resume(List.of(), List.of(), true))).containsExactly(DEPOT);
+  }
+
+  @Test
+  void aNameBelowASuffixStaysLeftOutThroughFurtherRestores() {
+    Name shop = Name.of("shop.hq.");
+    replica.entry(suffixes::pause);
+    give(new Resume(List.of(), List.of(shop), true));
+
+    for (Resume order : List.of(ALL_NOW, new Resume(List.of(HQ, DEPOT), List.of(), true))) {
+      replica.entry(suffixes::pause);
+      replica.entry(suffixes::pause);
+      assertThat(suffixes.leftOut()).containsExactly(shop);
+      assertThat(give(order)).containsExactlyInAnyOrder(HQ, DEPOT);
+      assertThat(suffixes.awaitsResume(shop)).isTrue();
+    }
+    assertThat(give(new Resume(List.of(shop), List.of(), true))).containsExactly(shop);
+  }
+
+  @Test
+  void aListOfNamesReplacesTheSavedOrder() {
+    replica.entry(suffixes::pause);
+    give(Resume.ALL);
+
+    assertThat(give(new Resume(List.of(HQ), List.of(), true))).containsExactly(HQ);
+  }
+
+  @Test
+  void anExceptionTakesTheOnlyNameOutOfTheSavedOrder() {
+    replica.entry(suffixes::pause);
+    give(new Resume(List.of(HQ), List.of(), true));
+    give(new Resume(List.of(DEPOT), List.of()));
+    give(new Resume(List.of(), List.of(DEPOT)));
+
+    assertThat(give(ALL_NOW)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatARowOfFormat5LeftOutStaysSo(boolean onlySaved) {
+    OwnSuffixes.State old = new OwnSuffixes.State();
+    old.version = 2;
+    old.restored = true;
+    old.paused = onlySaved;
+    if (onlySaved) {
+      old.ordered = Switches.allOff();
+      old.ordered.put(HQ, true);
+    } else {
+      old.awaiting.put(HQ, false);
+      old.awaiting.put(DEPOT, true);
+    }
+    replica.entry(
+        () -> {
+          replica.state.store().put(OwnSuffixes.STATE, Cbor.encode(old));
+          suffixes.reload();
+        });
+
+    give(ALL_NOW);
+
+    assertThat(suffixes.awaiting()).containsExactly(DEPOT).isEqualTo(suffixes.leftOut());
   }
 }

@@ -400,7 +400,11 @@ public final class Archipelago {
     }
 
     void restoreClosed() {
-      replica.state.found(replica.state.epoch() + 1, now());
+      restoreClosed(replica.state.epoch() + 1);
+    }
+
+    void restoreClosed(long epoch) {
+      replica.state.found(epoch, now());
       replica.entry(
           () -> {
             feeds.restoring();

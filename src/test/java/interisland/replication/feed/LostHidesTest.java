@@ -12,6 +12,7 @@ import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Control;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class LostHidesTest {
   private final Island mars = sea.found("mars", "earth.", "*.earth.");
 
   @TempDir private Path folder;
+  @TempDir private Path otherFolder;
 
   LostHidesTest() {
     earth.add("medical.earth", 3);
@@ -71,6 +73,74 @@ class LostHidesTest {
     earth.order(new FeedCommand.Publish(MEDICAL));
     meet();
     assertThat(hidden()).isEmpty();
+  }
+
+  private void adopt() {
+    mars.order(new FeedCommand.Adopt("earth", mars.feeds.adoptionLoss("earth").listed()));
+    sea.run(70_000);
+  }
+
+  private void resume() {
+    earth.order(Resume.ALL);
+    sea.run(70_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aHideAtAnyStepOfARecoveryOutlastsTheNextRestore(int step) {
+    Runnable backup = earth.copyDisk(folder);
+    Runnable sameBackup = earth.copyDisk(otherFolder);
+    restore(backup);
+    List<Runnable> steps = new ArrayList<>(List.of(this::meet, this::resume, this::adopt));
+    steps.add(step, this::hide);
+    steps.forEach(Runnable::run);
+
+    restoreAgain(sameBackup);
+
+    assertThat(hidden()).isEqualTo(MEDICAL);
+  }
+
+  @Test
+  void soItDoesIfTheZoneWasListedAnewAfterTheBackup() {
+    Runnable backup = earth.copyDisk(folder);
+    Runnable sameBackup = earth.copyDisk(otherFolder);
+    earth.replica.entry(() -> earth.remove(Name.of("medical.earth.")));
+    earth.add("medical.earth", 3);
+    sea.run(70_000);
+    restore(backup);
+    hide();
+    meet();
+    resume();
+    adopt();
+
+    restoreAgain(sameBackup);
+
+    assertThat(hidden()).isEqualTo(MEDICAL);
+  }
+
+  @Test
+  void soItDoesIfMarsAdoptsInABlackout() {
+    Runnable backup = earth.copyDisk(folder);
+    Runnable sameBackup = earth.copyDisk(otherFolder);
+    restore(backup);
+    hide();
+    meet();
+    resume();
+    sea.network.lost = _ -> true;
+    adopt();
+
+    restoreAgain(sameBackup);
+
+    assertThat(hidden()).isEqualTo(MEDICAL);
+  }
+
+  /** Gives the island a later epoch than its last, as the clock does in a real restore. */
+  private void restoreAgain(Runnable backup) {
+    long last = earth.replica.state.epoch();
+    backup.run();
+    earth.restoreClosed(last + 1);
+    sea.network.lost = _ -> false;
+    meet();
   }
 
   @Test
@@ -139,6 +209,12 @@ class LostHidesTest {
     meet();
 
     assertThat(earth.suffixes.closed()).containsExactly(Name.of("earth."));
+    resume();
+    assertThat(earth.suffixes.isSilent()).as("no list leaves without the suffix's zones").isTrue();
+    earth.order(new FeedCommand.Open(List.of(Name.of("earth."))));
+    sea.run(70_000);
+    adopt();
+    sea.awaitEqual("earth", earth, mars);
   }
 
   @Test

@@ -69,7 +69,7 @@ public final class Hiding {
       tenures.changed();
     }
     publisher.finishEntry(own);
-    new LostHides(context, registry.get()).announce(delisted);
+    new LostHides(context, registry.get()).announce(delisted, old);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs) {
       record(before);
@@ -159,7 +159,7 @@ public final class Hiding {
       apexes.stream()
           .map(apex -> requireNonNull(registry.get().topology().deeds().of(apex)).suffix())
           .distinct()
-          .forEach(context.suffixes()::close);
+          .forEach(context.suffixes()::closeAndHoldList);
     }
   }
 

@@ -69,7 +69,8 @@ public final class Heartbeats {
 
   public void take(Feed feed, SignedHeartbeat beat, Catalog.Change change, long arrivedAt) {
     boolean first = !feed.listed();
-    boolean newEpoch = beat.epoch() != feed.epoch();
+    long epochBefore = feed.epoch();
+    boolean newEpoch = beat.epoch() != epochBefore;
     Sorted sorted = letGo(feed, newEpoch, change);
     feed.heartbeat.take(beat);
     feed.catalog.apply(change, feed.heartbeat.version());
@@ -95,6 +96,9 @@ public final class Heartbeats {
       feed.heartbeat.noteMadeAfter(Moment.of(context.replica().time(), context.replica()));
     } else {
       sorted.gone.forEach(old -> remove(feed, sorted, old, feed.catalog.get(old.apex()), newEpoch));
+      if (newEpoch) {
+        askWhyGone(feed, epochBefore, sorted, feed.catalog::get);
+      }
       vouch(feed, beat, arrivedAt);
       show(feed, sorted.added, sorted.moved);
       confirmRestore(feed, feed.heartbeat.madeAfter().time());
@@ -127,6 +131,16 @@ public final class Heartbeats {
       }
     }
     sorted.moved.forEach(listing -> replicas.refresh(feed, listing));
+    if (epoch != feed.epoch()) {
+      askWhyGone(feed, feed.epoch(), sorted, successors);
+    }
+  }
+
+  private void askWhyGone(
+      Feed feed, long listedIn, Sorted sorted, Function<Name, @Nullable Listing> successors) {
+    List<Listing> dropped =
+        sorted.gone.stream().filter(old -> successors.apply(old.apex()) == null).toList();
+    LostHides.ask(context, feed.origin, listedIn, dropped);
   }
 
   /**
@@ -196,7 +210,7 @@ public final class Heartbeats {
     }
     List<FeedSubscriber> served = feed.served();
     for (Listing old : sorted.gone) {
-      if (keepsForks) {
+      if (!feed.own) {
         LostHides.keepNumber(context, feed, old);
       }
       if (keepsForks && feed.incoming.hasForgotten(old.id())) {

@@ -36,6 +36,7 @@ public record Control(String origin, long session, Body body) {
   private static final int STEER = 18;
   private static final int HID = 24;
   private static final int SAW_HIDDEN = 25;
+  private static final int DROPPED = 26;
   private static final int COMPARE = 30;
   private static final int DIVERGED = 31;
   private static final int DOUBTED = 32;
@@ -120,10 +121,16 @@ public record Control(String origin, long session, Body body) {
   public record Withdrawn(List<ZonePattern> apexes) implements Body {}
 
   /**
-   * From the origin, in no session: the zones with these numbers left its list at this heartbeat
-   * because they were hidden. It has no names, as the receiver may never have heard them.
+   * From the origin, in no session: at this heartbeat it hid the zones that had these numbers in
+   * the epoch {@code listedIn}. It has no names, as the receiver may never have heard them.
    */
-  public record Hid(long epoch, long beat, List<Long> ids) implements Body {}
+  public record Hid(long epoch, long beat, long listedIn, List<Long> ids) implements Body {}
+
+  /** To an origin, in no session: the zones that an adoption dropped. A {@link Hid} may answer. */
+  public record Dropped(long listedIn, List<NumberedZone> zones) implements Body {}
+
+  /** A zone, and its number in a list. */
+  public record NumberedZone(Name apex, long id) {}
 
   /** To an origin that has begun anew, in no session: the zones that it had hidden. */
   public record SawHidden(List<HiddenZone> zones) implements Body {}
@@ -287,8 +294,17 @@ public record Control(String origin, long session, Body body) {
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
       case Hid hid -> {
-        table.u8(HID).varint(hid.epoch()).varint(hid.beat()).varint(hid.ids().size());
+        table
+            .u8(HID)
+            .varint(hid.epoch())
+            .varint(hid.beat())
+            .varint(hid.listedIn())
+            .varint(hid.ids().size());
         hid.ids().forEach(table::varint);
+      }
+      case Dropped dropped -> {
+        table.u8(DROPPED).varint(dropped.listedIn()).varint(dropped.zones().size());
+        dropped.zones().forEach(each -> table.sized(each.apex.wire()).varint(each.id));
       }
       case SawHidden saw -> {
         table.u8(SAW_HIDDEN).varint(saw.zones().size());
@@ -356,7 +372,18 @@ public record Control(String origin, long session, Body body) {
       case FORGOTTEN -> new Forgotten(patterns(in));
       case WITHDRAWN -> new Withdrawn(patterns(in));
       case HID ->
-          new Hid(in.varint(), number(in), Packing.list(in, MAX_POSITIONS, () -> number(in)));
+          new Hid(
+              in.varint(),
+              number(in),
+              in.varint(),
+              Packing.list(in, MAX_POSITIONS, () -> number(in)));
+      case DROPPED ->
+          new Dropped(
+              in.varint(),
+              Packing.list(
+                  in,
+                  MAX_POSITIONS,
+                  () -> new NumberedZone(Name.fromWire(in.sized()), number(in))));
       case SAW_HIDDEN ->
           new SawHidden(
               Packing.list(
