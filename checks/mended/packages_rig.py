@@ -20,3 +20,10 @@ NEW, OLD = II, os.environ["OLD_RELEASE"] + "/bin/interisland"
 def package(program):
     """What is started or ordered from now on is of this package."""
     rig.II = core_rig.II = program
+
+
+def show(island):
+    return {
+        i: (island.status(i).get("version"), serial(address(i), "earth."), island.alarms(i))
+        for i in sorted(island.processes)
+    }

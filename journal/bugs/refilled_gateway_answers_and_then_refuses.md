@@ -6,6 +6,6 @@ The independent check of the members' fixes found it. `restarts_let_old_snapshot
 
 **Fix.** A process that has had nothing to do with a leader has no floor to lose, and starts as one with an empty folder does.
 
-**Test.** `OneFolderTest.aSnapshotThatIsFoundOutBeforeItMeetsALeaderHasNoFloorToLose`.
+**Test.** `OneFolderTest.aSnapshotThatIsFoundOutBeforeItMeetsALeaderHasNoFloorToLose`. The script, unchanged, then passed four runs of four.
 
 **Left.** One that had met a leader still waits for that read, as it may have a floor.
