@@ -20,3 +20,7 @@ Found by reading the limits against the brief. It has no script.
 **Cost.** A million names held the state loop for 0.6 s with a store in memory, and took 31 MB before compression. The space stays until an operator frees it. A forked replica of a zone that its origin has since hidden is kept too, for the island's administrators alone.
 
 **What is left.** Updates that reached no other island are still lost with their disks.
+
+## What an independent check then tried
+
+An independent check adopted a restored origin, and then backed up and restored the adopting island. The exports of two whole replicas, one with 20,000 names, escapes and an unknown type, had the same records as before, and `zone add` and `zone load --force` brought them back at both islands. A partial replica's export had its name and its denial, and was refused as a zone file. Listing and exporting were refused without a token, and by the code need the admin right for the whole island.

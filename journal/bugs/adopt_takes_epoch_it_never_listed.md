@@ -16,3 +16,7 @@ The list also left out partial replicas that only a reply had brought. It now ha
 **Another lead.** After a fork's adoption, a replica was seen on the old branch for over 25 s. In eight simulated rollbacks it took 39 to 60 s, and the copy always came 60 s after the fork was found, which is the origin's next heartbeat. An origin sends nothing until its heartbeat has passed the subscriber's. The alarm stays meanwhile, so this was left.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check read the hash and its use, and found nothing in it but replicated state. Ordinary adoptions worked on real gateways, also at an island that had been waiting for that origin's tail. It did not repeat the race with a second restore.

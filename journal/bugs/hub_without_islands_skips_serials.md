@@ -14,3 +14,7 @@ The other way was for the origin to keep the hub's history. It was rejected from
 `aHubThatHasGivenUpAZoneDoesNotMakeAReturningIslandSkip` needs a hub that has given the zone up, so it now gives `dismiss` there. Its assertions are the same.
 
 **Cost.** A former hub uses as much link and memory as before the plan changed, until its operator gives `dismiss`.
+
+## What an independent check then tried
+
+An independent check swapped a hub and its subscriber by one plan, and back by another, and neither skipped a serial. It found that each then holds the zone for the other, so that `unsubscribe` ends nothing until `dismiss` is given (`swapped_hubs_hold_zone_for_each_other`). Under 0.5.0 both gave the zone up.

@@ -12,3 +12,7 @@ Refusing the copy until then was rejected: an island that hears only its hub wou
 **Tests.** `WholeForOthersTest.namesThatAHubsCopyReplacesAreKeptAndRaiseTheAlarmOnceTheOriginAnswers` and `theyAreDroppedOnceTheOriginHasConfirmedThem`. Both failed before.
 
 **Cost.** One write of the fetched names, and two short messages, for each such copy. An origin at 0.5.0 never confirms, so the names stay until it is upgraded. They also stay if the origin's history no longer reaches them.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. Subscribers that were asked for a name throughout a move were left with no discarded replica. It did not try a snapshot of an origin's memory.

@@ -9,3 +9,7 @@ Found by the independent check of moves, with the script `move_skips_serials_at_
 **Fix and cost.** See [the decision](../subscribers-through-a-move.md).
 
 **Tests.** `PartingTest`, with large transactions, hubs, restarts, a lost tail and a fork. With `Partings` taken out of the heartbeat, 15 of its cases fail.
+
+## What an independent check then tried
+
+An independent check moved a zone between real gateways while a subscriber or its hub was cut off, with the old origin, the new origin or a third island as the hub, and once moved it back. The subscriber had every serial, also when it was restored in the gap or while it awaited the tail, and `refill` ended a wait for an old origin that was out of reach. With 0.5.0 as the old origin, new origin, hub or subscriber, the subscriber caught up and went on with no lasting alarm, but skipped serials. A short run of the second record, with a move, kills and link cuts, broke no rule.

@@ -13,3 +13,7 @@ Found by the independent check of the papers. It has no script.
 **Cost.** One SOA for each such zone, until the papers come. A zone that cannot be shown to be the promised one is withheld under `zone-moved`, and must be added again. That includes one that a restore under 0.5.0 renumbered, and a signed one that still awaits its signer.
 
 **What is left.** An island that is rebuilt from files does not compare them with the deeds that it is formed with. Its files may be years later than the move, and a digest cannot tell later from earlier. The old island then keeps its copy, under `zone-moved`. `LatePapersTest.anEarlyExportIsWithheldThoughTheIslandWasRebuiltFromIt` shows it.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not run this case.

@@ -29,6 +29,7 @@ public record FeedStatus(
    * @param stagedBytes what has come of full copies and long messages that are not yet complete
    * @param offeredEpoch a new epoch that waits for an operator's adoption
    * @param behind the wanted zones that are not current
+   * @param departed the islands that have left this hub, and whose zones it still holds
    */
   public record Origin(
       String origin,
@@ -42,7 +43,8 @@ public record FeedStatus(
       long transactionsBehind,
       long stagedBytes,
       @Nullable Long offeredEpoch,
-      List<Lag> behind) {}
+      List<Lag> behind,
+      List<String> departed) {}
 
   /**
    * A zone that is not current here.

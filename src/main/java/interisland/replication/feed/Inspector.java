@@ -103,7 +103,8 @@ final class Inspector {
         transactions,
         feed.copies.stagedBytes() + feed.lanes.parkedBytes(),
         orNull(feed.offer.epoch()),
-        behind.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList());
+        behind.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList(),
+        feed.wanted.departed());
   }
 
   private FeedStatus.Downstream downstream(Feed feed, FeedSubscriber subscriber) {

@@ -144,7 +144,7 @@ final class FeedCommands {
 
     @Override
     String describe(JsonNode result) {
-      return "%s of %s is asked for. The zone is served meanwhile."
+      return "%s of %s is asked for. If the zone is served now, that goes on meanwhile."
           .formatted(retry ? "The next transaction" : "A full copy", zone);
     }
   }

@@ -1,7 +1,9 @@
 package interisland.replication.feed;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
@@ -89,11 +91,69 @@ class HandoverTest {
     hub.restart();
     ceres.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
     assertThat(hub.zone("earth").whole()).isTrue();
+    assertThat(hub.feeds.status().origins())
+        .flatMap(FeedStatus.Origin::departed)
+        .containsExactly("ceres");
 
     sea.replan(Archipelago.federation("earth-hub", "hub-ceres"));
     sea.run(130_000);
 
     assertThat(hub.zone("earth").whole()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"near", "ceres"})
+  void hubsThatSwapAndSwapBackHoldNothingForEachOther(String subscriber) {
+    Archipelago sea = swapHubs(subscriber);
+    swapBack(sea);
+    assertThat(sea.islands.values())
+        .filteredOn(island -> !island.name.equals("ceres"))
+        .allMatch(island -> island.ledger.oldestSequence(EARTH) == 0);
+
+    unsubscribe(sea, subscriber);
+
+    assertNoHubHoldsTheZone(sea);
+  }
+
+  @Test
+  @KnownBug("swapped-hubs-hold-zone")
+  void norDoTheyIfTheSubscriptionEndsWhileTheyAreSwapped() {
+    Archipelago sea = swapHubs("near");
+    unsubscribe(sea, "near");
+
+    swapBack(sea);
+
+    assertNoHubHoldsTheZone(sea);
+  }
+
+  private static Archipelago swapHubs(String subscriber) {
+    Archipelago sea = new Archipelago("earth-far", "far-mid", "mid-near", "near-ceres");
+    Island earth = sea.found("earth");
+    for (String name : List.of("far", "mid", "near", "ceres")) {
+      var _ = name.equals(subscriber) ? sea.found(name, "earth.") : sea.found(name);
+    }
+    sea.run(130_000);
+    sea.replan(Archipelago.federation("earth-near", "far-mid", "mid-near", "near-ceres"));
+    sea.run(130_000);
+    earth.edit("earth");
+    return sea;
+  }
+
+  private static void swapBack(Archipelago sea) {
+    sea.replan(Archipelago.federation("earth-far", "far-mid", "mid-near", "near-ceres"));
+    sea.run(130_000);
+  }
+
+  private static void unsubscribe(Archipelago sea, String island) {
+    requireNonNull(sea.islands.get(island))
+        .order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+    sea.run(130_000);
+  }
+
+  private static void assertNoHubHoldsTheZone(Archipelago sea) {
+    assertThat(List.of("far", "mid", "near"))
+        .as("swapped-hubs-hold-zone")
+        .noneMatch(hub -> requireNonNull(sea.islands.get(hub)).zone("earth").whole());
   }
 
   @Test

@@ -182,6 +182,47 @@ class PartingTest {
         .matches(sent -> TailPart.decode(FeedEnvelope.decode(sent.bytes()).body()).isEnd());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"edited", "added afresh", "moved"})
+  void norDoesOneThatChangedWhileItWasHidden(String change) {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    switch (change) {
+      case "edited" -> edit(earth, 1);
+      case "moved" -> move(earth, luna);
+      default -> {
+        earth.add(FARM, 7);
+        earth.edit(FARM, 5, 2, 9);
+      }
+    }
+    earth.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+
+    assertMarsIsSentNoTail();
+  }
+
+  @Test
+  @KnownBug("tail-outlives-hide")
+  void norDoesOneThatItsNewIslandHides() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    move(earth, luna);
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+
+    assertMarsIsSentNoTail();
+  }
+
+  private void assertMarsIsSentNoTail() {
+    sea.network.sent.clear();
+    reconnect();
+    assertThat(sea.network.sent)
+        .filteredOn(PartingTest::isBulk)
+        .map(sent -> FeedEnvelope.decode(sent.bytes()))
+        .as("tail-outlives-hide")
+        .noneMatch(
+            each -> each.session() == TailPart.NO_SESSION && !TailPart.decode(each.body()).isEnd());
+  }
+
   @Test
   void aRefillGivesUpATailThatDoesNotCome() {
     loseTheTail();

@@ -68,6 +68,9 @@ public final class Hiding {
       tenures.awaited().keySet().stream().filter(apex -> differs(old, apex)).forEach(this::follow);
       tenures.changed();
     }
+    List.copyOf(own.tails.all().keySet()).stream()
+        .filter(apex -> differs(old, apex))
+        .forEach(new Partings(context, registry.get())::hiddenOrPublished);
     publisher.finishEntry(own);
     new LostHides(context, registry.get()).announce(delisted);
     boolean differs = !before.equals(registry.get().settings.hidden);
@@ -156,6 +159,7 @@ public final class Hiding {
    */
   public void hideAgain(List<Name> apexes) {
     if (!inherit(apexes.stream().map(ZonePattern::new).toList(), _ -> false)) {
+      apexes.forEach(new Partings(context, registry.get())::dropTail);
       apexes.stream()
           .map(apex -> requireNonNull(registry.get().topology().deeds().of(apex)).suffix())
           .distinct()

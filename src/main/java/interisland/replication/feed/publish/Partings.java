@@ -48,6 +48,15 @@ public record Partings(Context context, Registry registry) {
       var _ = drop((_, _) -> true);
       return;
     }
+    for (Listing listing : change.listed()) {
+      Tails.Tail tail = own.tails.all().get(listing.apex());
+      if (tail != null
+          && !listing.hasMoved()
+          && own.catalog.get(listing.id()) == null
+          && listing.sequence() != tail.last()) {
+        dropTail(listing.apex());
+      }
+    }
     Set<Name> replaced =
         change.listed().stream()
             .filter(each -> !each.hasMoved())
@@ -63,6 +72,20 @@ public record Partings(Context context, Registry registry) {
       } else {
         own.followers.set(apex, Cursor.NONE, own.followers.of(apex));
       }
+    }
+  }
+
+  /**
+   * Call it when a zone that has a tail is hidden or published. Unless the zone is still ours, and
+   * just as the tail leaves it, the tail may hold what the operator meant to keep back.
+   */
+  void hiddenOrPublished(Name apex) {
+    Zone zone = context.zone(apex);
+    if (zone == null
+        || !isOurs(apex)
+        || zone.head().sequence() != requireNonNull(registry.own().tails.all().get(apex)).last()
+        || !new TailSteps(context).leadsTo(zone)) {
+      dropTail(apex);
     }
   }
 
@@ -272,6 +295,13 @@ public record Partings(Context context, Registry registry) {
     Listing listing = own.catalog.get(apex);
     if (listing != null) {
       own.touched.add(listing.id());
+    }
+  }
+
+  void dropTail(Name apex) {
+    Tails.Tail tail = registry.own().tails.all().get(apex);
+    if (tail != null) {
+      List.copyOf(tail.islands().keySet()).forEach(island -> dropTail(apex, island));
     }
   }
 

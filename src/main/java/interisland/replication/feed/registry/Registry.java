@@ -366,12 +366,32 @@ public final class Registry {
     return subscriber != null && !subscriber.isStandIn();
   }
 
+  /**
+   * An island that left us, and that our feed now comes through, may have had its patterns from us.
+   * So those that we or our subscribers have too count as theirs alone, and end with theirs.
+   */
+  private void forgetEchoes(Feed feed, List<ZonePattern> ours) {
+    for (String island : feed.wanted.departed()) {
+      if (comesThrough(feed, island)) {
+        feed.wanted.forgetOfDeparted(island, ours);
+        feed.subscribers.values().stream()
+            .filter(each -> !each.isStandIn() && !comesThrough(feed, each.island))
+            .forEach(each -> feed.wanted.forgetOfDeparted(island, each.state.patterns));
+      }
+    }
+  }
+
+  private boolean comesThrough(Feed feed, String island) {
+    return topology().behind(feed.origin, island).contains(context.island());
+  }
+
   private void rechoose(Feed feed, List<ZonePattern> ours, Replicas replicas) {
     List<ZonePattern> patterns = new ArrayList<>(ours);
     patterns.addAll(feed.wanted.inherited());
     var _ =
         feed.wanted.forgetDeparted(
             island -> !topology().isIsland(island) || hasReturned(feed.subscribers.get(island)));
+    forgetEchoes(feed, ours);
     feed.wanted.ofDeparted().forEach(patterns::add);
     String upstream = topology().upstream(feed.origin);
     feed.subscribers.values().stream()

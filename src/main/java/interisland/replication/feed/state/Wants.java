@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Choice;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -58,6 +59,19 @@ public final class Wants {
   public void noteDeparted(String island, List<ZonePattern> patterns) {
     if (!patterns.isEmpty()) {
       row.departed.put(island, patterns);
+    }
+  }
+
+  public List<String> departed() {
+    return List.copyOf(row.departed.keySet());
+  }
+
+  /** Takes these patterns from those of a departed island. */
+  public void forgetOfDeparted(String island, List<ZonePattern> patterns) {
+    List<ZonePattern> before = row.departed.remove(island);
+    if (before != null) {
+      noteDeparted(
+          island, before.stream().filter(Predicate.not(Set.copyOf(patterns)::contains)).toList());
     }
   }
 
