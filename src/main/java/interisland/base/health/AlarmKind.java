@@ -195,8 +195,8 @@ public enum AlarmKind {
       "The files in `tickets/` cannot be used, so tickets are slower",
       "Check that folder and its disk"),
   TRANSFER_FAILED(
-      "A primary refused, or sent a bad record or a broken catalog",
-      "Check the key, and the zone at the primary"),
+      "A primary refused, or sent a bad record, a broken catalog or an IXFR that could not be taken",
+      "Check the key, and the zone at the primary. If an IXFR keeps failing, `rewind` skips forwards to the newest serial"),
   UNACKNOWLEDGED(
       "For three planned round trips, our messages to an island have gone unacknowledged",
       "Check that island and the links to it"),

@@ -59,7 +59,7 @@ final class Check {
   static final class Stuck extends RuntimeException {
     Stuck(Throwable failure) {
       super(
-          "its IXFR could not be taken: %s. It is tried again, unless you skip its serials with `interisland rewind`"
+          "its IXFR could not be taken: %s. It is tried again, unless you skip forwards to its newest serial with `interisland rewind`"
               .formatted(DnsClient.explain(failure)),
           null,
           false,
@@ -228,7 +228,7 @@ final class Check {
   /** Whether the check ends with this failure of an IXFR, and does not turn to the whole copy. */
   private boolean forbidsCopy(Throwable failure) {
     return isOurs(failure)
-        || (Failures.cause(failure) instanceof Stuck && !upstream.zones.isRewound(apex));
+        || (Failures.cause(failure) instanceof Stuck && !upstream.zones.maySkip(apex));
   }
 
   private static int serial(Zone zone) {

@@ -48,7 +48,7 @@ final class FollowedZones {
   /** Zones that have yet to be compared whole with their primary's copy. */
   private final MirroredTable<Name, Boolean> unchecked;
 
-  /** Zones whose next copy is taken whatever its serial. */
+  /** Zones whose next copy may skip serials. If the value is true, it may have any serial. */
   private final MirroredTable<Name, Boolean> rewound;
 
   /** Zones that have not been compared whole since a restore or an upgrade. */
@@ -108,6 +108,10 @@ final class FollowedZones {
   }
 
   boolean isRewound(Name apex) {
+    return Objects.requireNonNullElse(rewound.get(apex), false);
+  }
+
+  boolean maySkip(Name apex) {
     return rewound.get(apex) != null;
   }
 
@@ -293,6 +297,9 @@ final class FollowedZones {
   /** The primary has the zone's serial, so a zone that a restore withheld is shown. */
   void confirm(Source source, long at) {
     setInfo(source, at, false);
+    if (maySkip(source.apex())) {
+      rewound.put(source.apex(), null);
+    }
   }
 
   void redate(Name apex, SetBack step) {
@@ -317,6 +324,11 @@ final class FollowedZones {
       ZoneInfo info = requireNonNull(get(apex)).info();
       setInfo(apex, info.withConfirmedAt(info.credibleAt(replica.time())));
     }
+  }
+
+  /** Lets a newer copy take the place of the serials before it, until the zone is up to date. */
+  void allowSkipping(Name apex) {
+    rewound.put(apex, false);
   }
 
   void takeAnySerial(Name apex) {

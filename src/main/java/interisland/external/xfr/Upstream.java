@@ -347,8 +347,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
         if (source.catalog()) {
           catalogs.forget(apex);
-        } else {
+        } else if (isBehind(troubles.of(apex))) {
           zones.takeAnySerial(apex);
+        } else {
+          zones.allowSkipping(apex);
         }
         due.accept(source);
         rewound.add(apex);
