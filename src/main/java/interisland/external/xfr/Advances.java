@@ -3,7 +3,9 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
+import interisland.cluster.state.Command;
 import interisland.dns.Delta;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Zone;
 import interisland.zone.journal.PackedPart;
@@ -11,6 +13,7 @@ import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,15 +66,33 @@ record Advances(Source source, long beganAt) {
     List<UpstreamCommand> commands = new ArrayList<>();
     for (Pieces.Part part : parts) {
       boolean last = commands.size() == parts.size() - 1;
-      ByteWriter encoded = new ByteWriter();
-      delta.soa().write(encoded);
-      PackedPart.write(encoded, part, follows ? ours : null);
-      var advance =
-          new UpstreamCommand.Advance(
-              source, serial, encoded.finish(), last && current ? beganAt : 0);
+      var advance = advance(serial, delta.soa(), part, follows ? ours : null, last && current);
       commands.add(new UpstreamCommand.Part(advance, beganAt, commands.size(), last));
     }
     return commands;
+  }
+
+  /** Gives each command of the step to the next version in turn, and null after the last. */
+  IntFunction<@Nullable Command<?>> series(Zone ours, Zone next, boolean current) {
+    int serial = Serials.of(requireNonNull(ours.soa()));
+    DifferenceParts parts = new DifferenceParts(ours, next);
+    return index -> {
+      if (!parts.hasNext()) {
+        return null;
+      }
+      Pieces.Part part = parts.next();
+      boolean last = !parts.hasNext();
+      var advance = advance(serial, requireNonNull(next.soa()), part, ours, last && current);
+      return new UpstreamCommand.Part(advance, beganAt, index, last);
+    };
+  }
+
+  private UpstreamCommand.Advance advance(
+      int serial, Rr soa, Pieces.Part part, @Nullable Zone base, boolean current) {
+    ByteWriter encoded = new ByteWriter();
+    soa.write(encoded);
+    PackedPart.write(encoded, part, base);
+    return new UpstreamCommand.Advance(source, serial, encoded.finish(), current ? beganAt : 0);
   }
 
   UpstreamCommand.Advance advance(int serial, List<Delta> deltas, boolean current) {

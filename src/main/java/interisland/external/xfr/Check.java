@@ -14,6 +14,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.external.xfr.TransferReader.Deltas;
 import interisland.external.xfr.TransferReader.FirstDeltas;
+import interisland.external.xfr.TransferReader.LargeDelta;
 import interisland.external.xfr.TransferReader.NothingNewer;
 import interisland.external.xfr.TransferReader.Result;
 import interisland.external.xfr.TransferReader.Whole;
@@ -144,8 +145,7 @@ final class Check {
 
   /** Whether a failure is the trouble of this island's own log, and not the primary's. */
   static boolean isOurs(Throwable failure) {
-    return Failures.cause(failure) instanceof Refusal refusal
-        && refusal.reason() == Refusal.Reason.UNAVAILABLE;
+    return isRefusal(failure, Refusal.Reason.UNAVAILABLE);
   }
 
   /**
@@ -206,18 +206,51 @@ final class Check {
             replica.loop());
   }
 
-  /**
-   * Takes one IXFR's deltas. They need no admission, since the copy that they lead to has had it.
-   */
+  /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
   private CompletableFuture<Steps> stepTowards(Zone ours, Goal goal) {
     return changesAfter(requireNonNull(ours.soa()), goal)
-        .thenCompose(
+        .thenComposeAsync(
             result ->
                 switch (result) {
-                  case Deltas all -> step(ours, all.deltas()).thenApply(_ -> Steps.ALL);
-                  case FirstDeltas some -> step(ours, some.deltas()).thenApply(_ -> Steps.SOME);
+                  case Deltas all ->
+                      step(ours, new Route(ours, all.deltas()).steps()).thenApply(_ -> Steps.ALL);
+                  case FirstDeltas some -> stepPartWay(ours, some);
+                  case LargeDelta large when large.left() > 0 -> stepPartWay(ours, large);
                   default -> completedFuture(Steps.ALL);
-                });
+                },
+            replica.background());
+  }
+
+  private CompletableFuture<Steps> stepPartWay(Zone ours, FirstDeltas some) {
+    List<Delta> steps = new Route(ours, some.deltas()).stepsToRest();
+    return steps.isEmpty() ? passOver(some.left()) : step(ours, steps).thenApply(_ -> Steps.SOME);
+  }
+
+  private CompletableFuture<Steps> stepPartWay(Zone ours, LargeDelta large) {
+    try {
+      return stage(ours, large.version().after(ours), false).thenApply(_ -> Steps.SOME);
+    } catch (Refusal _) {
+      return passOver(large.left());
+    }
+  }
+
+  /** Leaves refused serials to the copy, if of those that are left after them it skips none. */
+  private static CompletableFuture<Steps> passOver(int left) {
+    if (left > 1) {
+      throw new Stuck(
+          new Refusal(
+              Refusal.Reason.TOO_LARGE,
+              "its next serial breaks a rule, and the changes that mend it need more heap; raise -Xmx"));
+    }
+    return completedFuture(Steps.ALL);
+  }
+
+  /** Makes one step to a whole version, without holding the difference on the heap. */
+  private CompletableFuture<Boolean> stage(Zone ours, Zone next, boolean current) {
+    heap.release();
+    return inBackground(() -> advances.series(ours, next, current))
+        .thenCompose(series -> CommandSeries.propose(replica, series))
+        .thenApply(_ -> false);
   }
 
   private CompletableFuture<Boolean> step(Zone ours, List<Delta> deltas) {
@@ -271,6 +304,7 @@ final class Check {
                   case Whole whole -> adopt(whole.zone(), false);
                   case Deltas all -> advance(Serials.of(held), all.deltas(), true);
                   case FirstDeltas some -> advance(Serials.of(held), some.deltas(), false);
+                  case LargeDelta large -> advance(Serials.of(held), large);
                 },
             replica.loop());
   }
@@ -308,7 +342,9 @@ final class Check {
               return read(address, query, reader)
                   .whenComplete(
                       (_, failure) -> {
-                        if (failure != null && reader.isIncremental() && !isUnsound(failure)) {
+                        if (failure != null
+                            && reader.isIncremental()
+                            && !isRefusal(failure, Refusal.Reason.INVALID)) {
                           stuck.set(new Stuck(failure));
                         }
                       });
@@ -317,9 +353,8 @@ final class Check {
             failure -> CompletableFuture.failedFuture(requireNonNullElse(stuck.get(), failure)));
   }
 
-  private static boolean isUnsound(Throwable failure) {
-    return Failures.cause(failure) instanceof Refusal refusal
-        && refusal.reason() == Refusal.Reason.INVALID;
+  private static boolean isRefusal(Throwable failure, Refusal.Reason reason) {
+    return Failures.cause(failure) instanceof Refusal refusal && refusal.reason() == reason;
   }
 
   private TransferReader reader(Source zone, OptionalInt from) {
@@ -354,7 +389,13 @@ final class Check {
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
-            commands -> commands.isEmpty() ? completedFuture(true) : proposeInTurn(commands));
+            commands -> commands.isEmpty() ? completedFuture(true) : proposeInTurn(commands))
+        .exceptionallyCompose(
+            failure ->
+                isRefusal(failure, Refusal.Reason.TOO_LARGE)
+                        && serial(theirs) != serial(requireNonNull(ours))
+                    ? stage(ours, theirs, true)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
@@ -410,6 +451,18 @@ final class Check {
         .thenCompose(this::proposeInTurn)
         .thenComposeAsync(
             _ -> current ? completedFuture(false) : takeSteps(reached), replica.loop());
+  }
+
+  private CompletableFuture<Boolean> advance(int from, LargeDelta large) {
+    Zone ours = upstream.zones.get(apex);
+    if (ours == null || serial(ours) != from) {
+      throw FollowedZones.overtaken();
+    }
+    boolean current = large.left() == 0;
+    return inBackground(() -> large.version().after(ours))
+        .thenCompose(next -> stage(ours, next, current).thenApply(_ -> requireNonNull(next.soa())))
+        .thenComposeAsync(
+            reached -> current ? completedFuture(false) : takeSteps(reached), replica.loop());
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {

@@ -28,7 +28,7 @@ final class Goal {
     gain = checked ? sumWhereDifferent(theirs, ours) - sumWhereDifferent(ours, theirs) : 0;
   }
 
-  long hash(Rr record) {
+  static long hash(Rr record) {
     ByteWriter bytes = new ByteWriter();
     record.essence().write(bytes);
     return ByteBuffer.wrap(Sha256.of(bytes.toBytes())).getLong();
@@ -42,12 +42,12 @@ final class Goal {
     return !checked || gained == gain;
   }
 
-  private long sumWhereDifferent(Zone zone, Zone other) {
+  private static long sumWhereDifferent(Zone zone, Zone other) {
     long sum = 0;
     for (Name name : zone.names()) {
       List<Rr> records = zone.at(name);
       if (!records.equals(other.at(name))) {
-        sum += records.stream().mapToLong(this::hash).sum();
+        sum += records.stream().mapToLong(Goal::hash).sum();
       }
     }
     return sum;

@@ -50,8 +50,11 @@ final class TransferReader {
   /** Deltas that lead on, without a hole, from the serial that was asked from. */
   record Deltas(List<Delta> deltas) implements Result {}
 
-  /** Those of them that fit the heap. */
-  record FirstDeltas(List<Delta> deltas) implements Result {}
+  /** Those of them that fit the heap, and how many are left. */
+  record FirstDeltas(List<Delta> deltas, int left) implements Result {}
+
+  /** The first of them, which does not fit the heap, and how many are left. */
+  record LargeDelta(NextVersion version, int left) implements Result {}
 
   private final Name apex;
   private final OptionalInt from;
@@ -70,6 +73,12 @@ final class TransferReader {
 
   /** Whether deltas are still kept. The rest are read only to see that the transfer is sound. */
   private boolean keeping = true;
+
+  /** Takes the first delta, if that does not fit. */
+  private @Nullable NextVersion large;
+
+  /** How many deltas have ended, up to the goal. */
+  private int ended;
 
   private boolean cutShort;
   private long keptBytes;
@@ -182,11 +191,17 @@ final class TransferReader {
 
   private void readEdit(Rr record) {
     if (goal != null) {
-      gained += adding == null ? -goal.hash(record) : goal.hash(record);
+      gained += adding == null ? -Goal.hash(record) : Goal.hash(record);
     }
     hold(record);
     if (keeping) {
       requireNonNull(edits).add(record);
+    } else if (large != null && ended == 0) {
+      if (adding == null) {
+        large.delete(record);
+      } else {
+        large.add(record);
+      }
     }
   }
 
@@ -209,13 +224,19 @@ final class TransferReader {
       hold(soa);
     } else if (goal != null && !goalMet) {
       result = new Deltas(List.of());
+    } else if (large != null) {
+      result = new LargeDelta(large, ended - 1);
     } else {
-      result = cutShort ? new FirstDeltas(deltas) : new Deltas(deltas);
+      result = cutShort ? new FirstDeltas(deltas, ended - deltas.size()) : new Deltas(deltas);
     }
   }
 
   /** Returns the delta's serial. */
   private int end(Delta delta) {
+    if (large != null && ended == 0) {
+      large.add(delta.soa());
+    }
+    ended += goalMet ? 0 : 1;
     Goal reached = goal != null && delta.serial() == Serials.of(goal.soa) ? goal : null;
     if (keeping && (reached == null || !reached.checked)) {
       deltas.add(delta);
@@ -232,24 +253,26 @@ final class TransferReader {
     if (keeping && !fits(record)) {
       cutShort = true;
       keeping = false;
+      heap.shrinkTo(keptBytes);
+      if (deltas.isEmpty()) {
+        large = new NextVersion(apex, heap, background);
+        requireNonNull(adding == null ? edits : adding.deletes()).forEach(large::delete);
+        if (adding != null) {
+          adding.adds().forEach(large::add);
+        }
+      }
       requireNonNull(edits).clear();
       if (adding != null) {
         adding.deletes().clear();
       }
-      heap.shrinkTo(keptBytes);
     }
   }
 
-  /** Refuses if not even the first delta fits. */
   private boolean fits(Rr record) {
     try {
       heap.hold(record);
       return deltas.isEmpty() || heap.bytes() <= MAX_DELTA_BYTES;
-    } catch (Refusal full) {
-      if (deltas.isEmpty()) {
-        heap.release();
-        throw full;
-      }
+    } catch (Refusal _) {
       return false;
     }
   }

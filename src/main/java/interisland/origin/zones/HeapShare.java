@@ -31,7 +31,10 @@ public final class HeapShare {
 
     /** Counts a record, and refuses if the share is used up. */
     public void hold(Rr record) {
-      long bytes = (long) record.owner().length() + record.data().length + RECORD_OVERHEAD_BYTES;
+      hold((long) record.owner().length() + record.data().length + RECORD_OVERHEAD_BYTES);
+    }
+
+    public void hold(long bytes) {
       own.addAndGet(bytes);
       if (taken.addAndGet(bytes) > limit) {
         throw new Refusal(

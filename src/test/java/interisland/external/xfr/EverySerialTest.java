@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,10 +173,6 @@ class EverySerialTest {
     HeapShare.Lease other = heap.lease();
     other.hold(new Rr(EARTH, Type.NULL, 0, new byte[HEAP_BYTES - 10_000]));
     rig.notifyOf("earth.");
-    assertThat(rig.serial()).isOne();
-
-    other.release();
-    rig.scheduler.runFor(Rig.REFRESH_MS);
     assertEverySerialTaken();
   }
 
@@ -210,27 +207,91 @@ class EverySerialTest {
   }
 
   @Test
-  void aChangeThatNeverFitsIsSkippedOnlyOnAnOrder() {
-    addHosts(1, 1000);
-    change(journal.getLast().adds(), records());
+  void brokenIxfrsAreSkippedOnAnOrder() {
+    addHosts(3, 1);
+    ixfrFault = sound -> sound.subList(0, 5);
     rig.notifyOf("earth.");
-    assertThat(rig.serial()).isOne();
-    assertThat(rig.replica.state.alarms().active().getFirst().cause()).contains("-Xmx", "rewind");
+    assertThat(rig.replica.state.alarms().active().getFirst().cause()).contains("rewind");
 
     rig.rewind("earth.");
+    assertThat(serials()).containsExactly(4);
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anOrderToSkipAllowsOnlyANewerSerial(int serial) {
+    addHosts(3, 1);
+    ixfrFault = sound -> sound.subList(0, 5);
+    rig.notifyOf("earth.");
+    zone.set(0, Rig.soa(EARTH, serial));
+    rig.rewind("earth.");
+    readdress();
+    assertThat(rig.serial()).isOne();
+    assertThat(rig.earth().exists(Name.of("h0-0.earth."))).isFalse();
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenSingleChangesOutgrowTheHeap(boolean comparedWhole) {
+    addHosts(1, 9000);
+    change(journal.getLast().adds(), records());
+    addHosts(1, 1);
+    addHosts(1, 1000);
+    if (comparedWhole) {
+      readdress();
+    }
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DNAME, "*.earth. 60 IN NS ns.test."})
+  void aZoneDoesNotRestAtARefusedSerial(String refused) {
+    change(records(), records(BELOW));
+    change(records(), records(refused));
+    addHosts(1, 1000);
+    change(records(refused), records());
+    ixfrFault = sound -> rig.serial() == 1 ? sound : sound.subList(0, 5);
+    rig.notifyOf("earth.");
+    assertThat(serials()).containsExactly(2);
+    assertThat(rig.alarms()).containsExactly("transfer-failed");
+
+    rig.rewind("earth.");
+    assertThat(serials()).containsExactly(2, 5);
+  }
+
+  @Test
+  void aRefusedSerialIsPassedOverIfALargeOneMendsIt() {
+    refuseThenMendLargely();
+    rig.notifyOf("earth.");
     assertThat(serials()).containsExactly(3);
     assertThat(rig.alarms()).isEmpty();
   }
 
   @Test
-  @KnownBug("KW29")
+  @KnownBug("KC40")
+  void soItIsIfMoreSerialsFollow() {
+    refuseThenMendLargely();
+    addHosts(1, 1);
+    rig.notifyOf("earth.");
+    assertThat(serials()).as("KC40").contains(3, 4);
+  }
+
+  private void refuseThenMendLargely() {
+    change(records(), records(DNAME, BELOW));
+    change(records(DNAME), hosts(1000));
+  }
+
+  @Test
   void theSerialsAroundOneThatNoZoneMayHoldAreTaken() {
     addHosts(1, 1);
     change(records(), records("old.earth. 60 IN CNAME new.earth."));
     change(journal.getLast().adds(), records());
     addHosts(1, 1);
     rig.notifyOf("earth.");
-    assertThat(serials()).as("KW29").contains(2, 4, 5);
+    assertThat(serials()).containsExactly(2, 4, 5);
   }
 
   private void assertEverySerialTaken() {
@@ -242,8 +303,8 @@ class EverySerialTest {
   }
 
   private List<Integer> serials() {
-    return rig.ledger.history(EARTH, rig.ledger.oldestSequence(EARTH), 1 << 20).stream()
-        .map(step -> Serials.of(step.soa()))
+    return LongStream.range(rig.ledger.oldestSequence(EARTH), rig.earth().head().sequence())
+        .mapToObj(after -> Serials.of(rig.ledger.history(EARTH, after, 1 << 20).getFirst().soa()))
         .toList();
   }
 
@@ -262,9 +323,13 @@ class EverySerialTest {
 
   private void addHosts(int changes, int hostsEach) {
     for (int i = 0; i < changes; i++) {
-      String host = "h%d-" + journal.size() + ".earth. 60 IN A 10.0.0.2";
-      change(records(), records(IntStream.range(0, hostsEach).mapToObj(host::formatted).toArray()));
+      change(records(), hosts(hostsEach));
     }
+  }
+
+  private List<Rr> hosts(int count) {
+    String host = "h%d-" + journal.size() + ".earth. 60 IN A 10.0.0.2";
+    return records(IntStream.range(0, count).mapToObj(host::formatted).toArray());
   }
 
   private void change(List<Rr> deletes, List<Rr> adds) {
