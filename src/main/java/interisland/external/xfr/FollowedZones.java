@@ -181,7 +181,7 @@ final class FollowedZones {
               .formatted(apex));
     } else if (zone != null) {
       boolean waits = serials.stopFollowing(zone);
-      lastUpdates.stopFollowing(zone);
+      lastUpdates.reassess(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
     }
     settle(apex);

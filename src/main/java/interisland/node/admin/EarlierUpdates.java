@@ -5,7 +5,6 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.zones.LastUpdates;
 import interisland.zone.Zone;
-import interisland.zone.file.Base;
 import interisland.zone.journal.Ledger;
 import java.util.List;
 import java.util.OptionalLong;
@@ -25,28 +24,17 @@ record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
     if (!orders.read(() -> lastUpdates.refusesUpdates(apex))) {
       return false;
     }
+    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
     OptionalLong beforeUpdates =
-        orders.read(
-            () ->
-                lastUpdates
-                    .versionBeforeUpdates(apex)
-                    .map(version -> sequenceOf(apex, version))
-                    .orElse(OptionalLong.empty()));
+        orders
+            .read(() -> lastUpdates.versionBeforeUpdates(apex))
+            .map(history::sequenceOf)
+            .orElse(OptionalLong.empty());
     if (beforeUpdates.isEmpty() && !load.deletes().isEmpty()) {
       return false;
     }
-    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
     return !undoesAny(
         load, history, beforeUpdates.orElseGet(history::oldest), held.head().sequence());
-  }
-
-  /** Empty unless the history has this very version. */
-  private OptionalLong sequenceOf(Name apex, Base version) {
-    return ledger.sequenceOf(apex, version.serial()).stream()
-        .filter(sequence -> sequence >= ledger.oldestSequence(apex))
-        .filter(
-            sequence -> version.equals(Base.of(version.serial(), ledger.headAt(apex, sequence))))
-        .findFirst();
   }
 
   private static boolean undoesAny(Delta load, ZoneHistory history, long from, long to) {
@@ -60,15 +48,7 @@ record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
             undoes.set(true);
           }
         };
-    history.walk(
-        from,
-        to,
-        step -> {
-          judge.accept(step.delta());
-          for (int index = 0; index < step.pieces(); index++) {
-            judge.accept(history.piece(step, index).delta());
-          }
-        });
+    history.edits(from, to, judge);
     return undoes.get();
   }
 

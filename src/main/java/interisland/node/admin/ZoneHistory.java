@@ -1,11 +1,14 @@
 package interisland.node.admin;
 
 import interisland.base.health.Refusal;
+import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.zone.file.Base;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
@@ -14,6 +17,31 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
 
   long oldest() {
     return orders.read(() -> ledger.oldestSequence(apex));
+  }
+
+  /** Empty unless the history has this very version. */
+  OptionalLong sequenceOf(Base version) {
+    return orders.read(
+        () ->
+            ledger.sequenceOf(apex, version.serial()).stream()
+                .filter(sequence -> sequence >= ledger.oldestSequence(apex))
+                .filter(
+                    sequence ->
+                        version.equals(Base.of(version.serial(), ledger.headAt(apex, sequence))))
+                .findFirst());
+  }
+
+  /** As {@link #walk}, but visits the edits, and those of a large transaction piece by piece. */
+  void edits(long from, long to, Consumer<Delta> visitor) {
+    walk(
+        from,
+        to,
+        step -> {
+          for (int index = 0; index < step.pieces(); index++) {
+            visitor.accept(piece(step, index).delta());
+          }
+          visitor.accept(step.delta());
+        });
   }
 
   /** Visits the transactions after one sequence, up to another, as far as they are kept. */

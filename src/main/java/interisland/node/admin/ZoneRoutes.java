@@ -25,6 +25,7 @@ import interisland.origin.update.Updater;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
+import interisland.origin.zones.Provenance;
 import interisland.origin.zones.ZoneDifference;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
@@ -247,15 +248,16 @@ public final class ZoneRoutes implements RouteGroup {
           && !force
           && !dryRun
           && SerialGuard.isNumberedBy(island.state().island(), held)) {
-        readHere(() -> lastUpdates.of(held))
-            .requireSeen(
-                base,
-                Serials.of(requireNonNull(file.soa())),
-                delta.get(),
-                () ->
-                    new EarlierUpdates(orders, island.ledger(), lastUpdates)
-                        .allow(held, delta.get()));
+        Provenance made = readHere(() -> lastUpdates.of(held));
+        made.requireSeen(
+            base,
+            Serials.of(requireNonNull(file.soa())),
+            delta.get(),
+            () ->
+                new EarlierUpdates(orders, island.ledger(), lastUpdates).allow(held, delta.get()));
         ZoneDifference.requireNotOlder(held, file, delta.get());
+        LaterLoads.requireKept(
+            new ZoneHistory(orders, island.ledger(), apex), held, made, base, delta.get());
       }
       if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
         throw new Refusal(

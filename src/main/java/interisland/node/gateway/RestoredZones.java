@@ -10,6 +10,7 @@ import interisland.node.gateway.Restoration.Renewed;
 import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.zones.LastUpdates;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -49,6 +50,9 @@ final class RestoredZones {
     IslandState state = made.state();
     Leaps leaps = new Leaps(state, made.ledger());
     OwnSerials serials = new OwnSerials(state, made.ledger());
+    whole(state).stream()
+        .filter(zone -> SerialGuard.isNumberedBy(state.island(), zone))
+        .forEach(new LastUpdates(state.store())::reassess);
     long now = leaps.restore(leap);
     List<Renewed> renewed =
         whole(state).stream()

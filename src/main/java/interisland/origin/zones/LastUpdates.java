@@ -44,7 +44,7 @@ public final class LastUpdates {
       return loaded;
     }
     return Arrays.equals(store.get(key(OwnZones.NO_UPDATES, soa.owner())), FILES_HAVE_ALL)
-        ? new Provenance(present, null, null, null)
+        ? new Provenance(present, null, loaded == null ? null : loaded.lastFile(), null)
         : Provenance.ofUpdate(present);
   }
 
@@ -106,7 +106,11 @@ public final class LastUpdates {
     }
   }
 
-  public void stopFollowing(Zone zone) {
+  /**
+   * Notes whether the files of a zone that refuses updates have all of this version. The row does
+   * not say so after a time of following, nor if 0.5.0 wrote it.
+   */
+  public void reassess(Zone zone) {
     if (refusesUpdates(zone.apex())) {
       refuseUpdates(zone.apex(), of(zone));
     }

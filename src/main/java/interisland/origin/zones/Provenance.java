@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * How one version of an own zone came about, and so which files may replace it.
  *
  * @param lastUpdate the version that the last update made, or null if only files have made the zone
- * @param lastFile the base of the file that made this version. Null stands for the last update
+ * @param lastFile the base of the file that made this version, or the version itself if no earlier
+ *     export has its records. Null stands for the last update, and without one is unknown
  * @param firstSerial the serial at which a file began the zone, if that is known
  */
 public record Provenance(
@@ -44,6 +45,11 @@ public record Provenance(
     }
   }
 
+  /** Whether the file that was loaded last has this base, as far as is known. */
+  public boolean mayBeLastFile(Base base) {
+    return lastFile == null || lastFile.equals(base);
+  }
+
   /** Whether the base is that of a fresh export, or of the file that was loaded last. */
   private boolean isCurrent(@Nullable Base base) {
     return base != null
@@ -59,12 +65,13 @@ public record Provenance(
     if (isCurrent(base)) {
       return new Provenance(next, lastUpdate, base, firstSerial);
     }
+    Base file = base == null ? next : base;
     if (keptInFiles) {
       // The file has every update, or was forced, so none is left that only the zone knows.
-      return new Provenance(next, null, base, firstSerial);
+      return new Provenance(next, null, file, firstSerial);
     }
     if (lastUpdate == null) {
-      return new Provenance(next, isForeign(base) ? base : null, base, firstSerial);
+      return new Provenance(next, isForeign(base) ? base : null, file, firstSerial);
     }
     // The load was forced, and no earlier export has seen what it did.
     return new Provenance(next, lastUpdate, next, firstSerial);
@@ -98,7 +105,8 @@ public record Provenance(
             base.serial() == update.serial() ? " of another history" : "");
   }
 
-  private static Refusal refusal(String cause, Delta load) {
+  /** Refuses a load, and says what it would do and how to go on. */
+  public static Refusal refusal(String cause, Delta load) {
     return new Refusal(
         Refusal.Reason.CONFLICT,
         "%s. The load would delete %,d records and add %,d, and may undo updates. Edit a fresh `zone export`, or check with --dry-run and give --force"

@@ -30,6 +30,7 @@ import interisland.origin.serial.Rewind;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
+import interisland.origin.zones.LastUpdates;
 import interisland.replication.feed.ListedEpochs;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.ticket.Requester;
@@ -94,6 +95,24 @@ class RestorationTest {
           epoch += 1000;
           give(override(1));
           assertThat(RestoredZones.serial(zone(Overrides.APEX))).isGreaterThan(shown[0]);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatRelease05KeptInFilesNeedsABaseOnlyIfItHadAnUpdate(boolean updated) {
+    byte[] noUpdates = Keyspace.OWN_ZONES.key(6).sized(EARTH.wire()).toBytes();
+    open(
+        form(ZONE, 0, List.of()),
+        island -> {
+          if (updated) {
+            assertThat(update(island, List.of(), List.of("a.earth. 60 IN TXT a"))).isOne();
+          }
+          Store store = replica.state.store();
+          replica.entry(() -> store.put(noUpdates, new byte[0]));
+          replica.entry(() -> RestoredZones.renew(island, LEAP, Map.of()));
+          assertThat(new LastUpdates(store).of(zone(EARTH)).lastUpdate() != null)
+              .isEqualTo(updated);
         });
   }
 

@@ -237,7 +237,6 @@ class KeptUpdatesIT {
   }
 
   @Test
-  @KnownBug("KL2")
   void aSecondExportOfOneVersionIsRefusedThoughItsSerialIsHigher() throws Exception {
     try (Drill drill = Drill.alone("higher-copy", 1)) {
       RunningLab lab = drill.lab();
@@ -247,7 +246,66 @@ class KeptUpdatesIT {
       String other = lab.command("zone", "export", "farm.earth.").ok();
       lab.command("zone", "load", edited(drill, export, 3, "alpha")).ok();
       var _ = lab.command("zone", "load", edited(drill, other, 4, "beta"));
+      assertThat(drill.outcome("earth-1", "alpha.farm.earth.")).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  @KnownBug("KL2")
+  void soIsOneThatSharesAnAdditionWithTheFirst() throws Exception {
+    try (Drill drill = Drill.alone("shared-addition", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      String pump = "pump.farm.earth. 60 A 10.0.0.3\n";
+      String export = lab.command("zone", "export", "farm.earth.").ok() + pump;
+      String other = lab.command("zone", "export", "farm.earth.").ok() + pump;
+      lab.command("zone", "load", edited(drill, export, 2, "alpha")).ok();
+      var _ = lab.command("zone", "load", edited(drill, other, 3, "beta"));
       assertThat(drill.outcome("earth-1", "alpha.farm.earth.")).as("KL2").isEqualTo("ok");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--updates", "--no-updates"})
+  void aZoneThatHasHadNoUpdateGuardsItsLoadsFromAnExportThatMissedThem(String setting)
+      throws Exception {
+    try (Drill drill = Drill.alone("only-loads" + setting, 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      lab.command("zone", "set", "farm.earth.", setting).ok();
+      String first = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, first, 2, "alpha")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, first, 100, "gamma")).err())
+          .contains("alpha.farm.earth.", "may never have had");
+
+      String second = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, second, 3, "beta")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, first, 100, "alpha")).err())
+          .contains("beta.farm.earth.", "may never have had");
+
+      // One file changes its own host, adds another, renames that, and drops an exported one.
+      String moved = second + "beta.farm.earth. 60 A 10.0.0.8\n";
+      lab.command("zone", "load", edited(drill, moved, 4, "gamma")).ok();
+      lab.command("zone", "load", edited(drill, moved, 5, "delta")).ok();
+      lab.command("zone", "load", edited(drill, moved.replaceFirst("alpha.*", ""), 6, "delta"))
+          .ok();
+      lab.command("zone", "load", farm(drill, 7, BARN)).ok();
+      assertThat(lab.command("zone", "load", edited(drill, moved, 8, "barn")).err())
+          .contains("barn.farm.earth.", "may never have had");
+    }
+  }
+
+  @Test
+  void anExportInWhichAZoneIsKeptOutlastsARestore() throws Exception {
+    try (Drill drill = Drill.alone("kept-in-export", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, BARN)).ok();
+      lab.command("zone", "set", "farm.earth.", "--no-updates").ok();
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, export, 2, "alpha")).ok();
+      restore(drill);
+      String less = export.replaceFirst("barn.*", "");
+      lab.command("zone", "load", edited(drill, less, exportedSerial(lab) + 1, "alpha")).ok();
     }
   }
 
