@@ -11,3 +11,8 @@ Script: `failed_primary_add_forgets_zone_settings`. Found by the independent che
 **Test.** `FollowingTest.aZoneStillRefusesUpdatesAfterFollowingAndGuardsOnlyWhatItCopied`.
 
 **Cost.** Such a zone needs `zone set --updates` before it takes updates after `primary remove`.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It read the paths for `--drop`, a rewind and a zone that is added again, and saw no fault.
+Nothing needed changing.

@@ -12,3 +12,8 @@ The other way in for an export, a load into a zone without updates, is mended wi
 **Test.** `KeptUpdatesIT.anIslandThatIsFormedFromAnExportKeepsItsBase`.
 
 **Cost.** Such a zone needs a base even if its export held no update.
+
+## What an independent check then tried
+
+An independent check read the change and saw no fault. It did not run it.
+Nothing needed changing.

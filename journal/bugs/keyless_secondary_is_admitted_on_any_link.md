@@ -22,3 +22,8 @@ Java's addresses are equal whatever their scopes, so a primary's two addresses a
 | limits for each address | Two machines would share one allowance. |
 | an address's inbox | Two machines would share it, as hosts behind one NAT do. A link's name and number differ between gateways, so a key that held either would split a client's inbox. |
 | a neighbour's link addresses | Bundles are judged by their keys. One address on two links only misleads the choice of where to send. |
+
+## What an independent check then tried
+
+An independent check read the change and ran the script, which passed. It did not try a secondary that 0.5.0 had added.
+Nothing needed changing.

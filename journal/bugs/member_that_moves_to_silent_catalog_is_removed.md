@@ -12,3 +12,8 @@ One catalog that never rests still holds nothing up: if it alone changes in two 
 **Tests.** `CatalogTest.aMemberStaysWhileTheCatalogThatItMovedToCannotBeRead`, for a silent, a refusing and a broken catalog, and `aMemberThatMovesDuringEveryPassStays`. The test that expected a removal beside a failing catalog now expects it once that catalog is back.
 
 **Cost.** A catalog that fails holds up the removals of all others, until it is mended or removed. The waiting catalog is transferred at each retry.
+
+## What an independent check then tried
+
+An independent check followed two sound catalogs and a refused one under 0.5.0, and switched. A member that moved passed on with its history. One that was dropped stayed, also across a kill, under an alarm that named the refused catalog, and went once that catalog was removed.
+Nothing needed changing.

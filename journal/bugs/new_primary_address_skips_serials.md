@@ -9,3 +9,8 @@ Script: `new_primary_address_skips_serials`. Found by the independent check of r
 **Fix and cost.** As for [a new key](new_primary_key_skips_serials.md).
 
 **Test.** `EverySerialTest.atANewAddress`.
+
+## What an independent check then tried
+
+An independent check gave a signing Knot primary a new address. Every serial reached the origin and a subscriber at 0.5.0, and BIND, Knot and NSD secondaries followed. A small gateway that was killed three times during 400 such steps went on by IXFR each time, and ended equal to its subscriber.
+Nothing needed changing.

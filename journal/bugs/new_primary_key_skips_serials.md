@@ -18,4 +18,9 @@ The periodic comparison at first had the same test. It would then have mended a 
 
 **Cost.** One more IXFR, and one more pass over both copies. A primary that gives no IXFR is asked for one three times before its copy is taken.
 
-**What is left.** Serials are merged if the primary's steps do not lead from our records to its copy, or if one of them breaks the rules that every stored zone keeps, as a CNAME beside other data does. `theSerialsAroundOneThatNoZoneMayHoldAreTaken` is expected to fail.
+**What is left.** Serials are merged if the primary's steps do not lead from our records to its copy. Those around one that no zone may hold were merged too, until [a later fix](followed_zone_rests_at_refused_serial.md).
+
+## What an independent check then tried
+
+An independent check restored an origin that followed BIND and Knot, with one signed zone; it did not try a new key. The origin took every serial that the primaries offered, and showed no older one meanwhile. A subscriber still skipped the new serials at `adopt`, which listed as lost transactions that the origin had again.
+That was left: `adopt` is an order to take a whole copy, and its list errs on the safe side.

@@ -13,5 +13,10 @@ The first idea was to refuse the order while there are updates. That asks every 
 
 **Tests.** `KeptUpdatesIT.refusingUpdatesLetsThroughOnlyAFileThatUndoesNoEarlierOne`. The older test of that order expected the loss, and now expects the refusal.
 
-**Cost.** Such a load reads the zone's history. A zone that 0.5.0 kept in files, and that is restored before its next load, needs `--force` once to delete a record.
+**Cost.** Such a load reads the zone's history.
 If the history is cut, a file can still bring back a record that a forgotten update deleted.
+
+## What an independent check then tried
+
+An independent check set zones to `--no-updates` under 0.5.0, and switched. A file without the earlier update was refused, one with it was taken, and a zone that 0.5.0 had loaded since needed no base. After a restore of a 0.5.0 backup, a zone that had never had an update refused its own file, with the advice to give `--no-updates`.
+[That is mended](restored_no_updates_zone_refuses_its_file.md).

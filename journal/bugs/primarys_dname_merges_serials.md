@@ -12,3 +12,8 @@ Counting names below a DNAME in `IxfrAdmission` was weighed. It would have mende
 **Test.** `EverySerialTest.whenADnameComesToANameAndGivesWayToNamesBelowIt`.
 
 **Cost.** Such a change still costs an AXFR, and now a second IXFR. A serial on the way may hold a record of the primary's that would be refused in the last.
+
+## What an independent check then tried
+
+An independent check had primaries publish a DNAME above a name and a delegated wildcard, and then mend them. Every serial arrived; a BIND secondary refused the IXFR with the wildcard, and recovered by a whole copy. When the mending serial was too large for the heap, the zone stayed at the serial that had been refused.
+[That is mended](followed_zone_rests_at_refused_serial.md).

@@ -11,3 +11,8 @@ Script: `rewind_publishes_local_zone`. Found by the independent check of fleets.
 **Test.** `PrimaryBehindTest.aLocalZoneStaysLocalWhenItIsRewound`.
 
 **Cost.** None. A zone that 0.5.0 published in this way stays published.
+
+## What an independent check then tried
+
+An independent check rewound a local and a published zone together, changed both, and killed the gateway. A subscriber, at 0.5.0 in one run, got the published zone's new records and was denied the local zone's name.
+Nothing needed changing.

@@ -18,11 +18,16 @@ In the seed, a zone was added again, an export of its earlier life brought an up
 **Cost.** Thirteen bytes in a load's command, and two fields in its row. More files are refused: an export is now stale once a later one has been loaded, and a zone without updates refuses a stale export at its own serial.
 An export that 0.5.0 made after a load names the last update, so its serial must be raised once.
 
-**What is left.** A second export of the same version, with a higher serial, is byte for byte the first file after a second edit, which must be taken. `aSecondExportOfOneVersionIsRefusedThoughItsSerialIsHigher` is expected to fail.
-A zone that has never had an update still takes any file with a higher serial, as promised. Three ways to tell the files apart were weighed, and not built:
+**What was left, until [a later fix](stale_export_deletes_later_loads_without_updates.md).** A second export of the same version, with a higher serial, is byte for byte the first file after a second edit, which must be taken. `aSecondExportOfOneVersionIsRefusedThoughItsSerialIsHigher` was expected to fail.
+A zone that has never had an update still took any file with a higher serial, as promised. Three ways to tell the files apart were weighed, and not built:
 
 | way | why not |
 |---|---|
 | a random mark in each export | Programs compare the exports of gateways line by line, and would find them different. |
 | the file's path, sent by the command | A copy or a signed form of the same file would be refused. |
 | refusing a file that takes back all of the last load | So does renaming the host that one has just added. |
+
+## What an independent check then tried
+
+An independent check exported and loaded zones under 0.5.0, switched, and went on with the same files. Editing one file again and again worked, and a zone with updates refused a stale export and a file without a base. In a zone without updates, a stale export with a higher serial still deleted two later loads, though the manual's table says that it is refused. Such a zone also refused an export at its own serial, which 0.5.0 took and the manual still promises.
+[That is mended](stale_export_deletes_later_loads_without_updates.md), and the manual now says that such an export needs a newer serial.

@@ -9,3 +9,8 @@ Script: `switch_skips_serials_of_followed_zone`. Found by the independent check 
 **Fix and cost.** As for [a new key](new_primary_key_skips_serials.md).
 
 **Test.** `EverySerialTest.afterARestoreOrASwitch`.
+
+## What an independent check then tried
+
+An independent check made five serials at a primary just before a switch from 0.5.0, and each was taken. It did not try the switch from 0.4.
+Nothing needed changing.
