@@ -121,6 +121,18 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
     return new ReplySection(suffix, false, List.of(), new Gone());
   }
 
+  /** Says that a zone exists, and nothing of its names. */
+  public static ReplySection cut(Name apex) {
+    return new ReplySection(apex, false, List.of(), null);
+  }
+
+  /** Whether the section shows that its zone exists. */
+  public boolean showsCut() {
+    return end == null
+        ? items.isEmpty() || items.stream().anyMatch(item -> item.verdict() != null)
+        : end instanceof Seal;
+  }
+
   public boolean isBorder() {
     return equals(border(apex));
   }
