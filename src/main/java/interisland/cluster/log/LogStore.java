@@ -151,6 +151,21 @@ public final class LogStore implements AutoCloseable {
         storedSkips().stream().filter(each -> each > base && each != position).toList());
   }
 
+  /** Returns whether there was such an order. */
+  public boolean cancelSkip(long position) {
+    List<Long> rest = storedSkips().stream().filter(each -> each != position).toList();
+    if (rest.equals(storedSkips())) {
+      return false;
+    }
+    if (rest.isEmpty()) {
+      unsynced = true;
+      store.delete(SKIP);
+    } else {
+      promisePositions(SKIP, rest.getFirst(), rest.subList(1, rest.size()));
+    }
+    return true;
+  }
+
   public Showable showable() {
     List<Long> stored = positions(SHOWABLE);
     return stored.isEmpty()

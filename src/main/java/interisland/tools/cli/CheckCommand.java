@@ -204,6 +204,7 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               gateway.peerTls().context();
+              gateway.certificateFault().ifPresent(warnings::add);
               var _ = TlsPorts.certificate(gateway);
               if (gateway.waitForReply().isZero()) {
                 suggestWait(config, warnings);

@@ -7,7 +7,9 @@ import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
 import interisland.cluster.log.Operation.Item;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Puts a command that no version can apply in the log of a stopped node. */
@@ -29,5 +31,31 @@ public final class Poison {
       log.sync();
       return last + 2;
     }
+  }
+
+  /** The same, followed in its session by a copy of the log's last commands that hold a text. */
+  public static long appendBeforeCopy(Path data, Path source, String text) {
+    List<Operation.Batch> found = new ArrayList<>();
+    try (RocksDisk disk = new RocksDisk(source);
+        LogStore log = new DataFolder(disk).open().log()) {
+      log.scanFrom(
+          log.base() + 1,
+          entry -> {
+            if (Operation.decode(entry.operation()) instanceof Operation.Batch batch
+                && new String(entry.operation(), StandardCharsets.ISO_8859_1).contains(text)) {
+              found.add(batch);
+            }
+            return true;
+          });
+    }
+    long position = append(data);
+    try (RocksDisk disk = new RocksDisk(data);
+        LogStore log = new DataFolder(disk).open().log()) {
+      Operation.Batch last = found.getLast();
+      var copy = new Operation.Batch(last.member(), position - 1, 1, last.time(), last.items());
+      log.append(new LogRecord(position + 1, log.termAt(position), copy.encode()));
+      log.sync();
+    }
+    return position;
   }
 }
