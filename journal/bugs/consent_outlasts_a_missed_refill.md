@@ -11,3 +11,7 @@ A lead from reading by the independent check of the core, with no script.
 **Test.** `NewAddressesTest.aPeerThatAgreedToARefillAndWentDownFollowsALaterMove`, which fails without the fix.
 
 **Cost.** None. A refill that is given up before its offer still holds the address (KC9).
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. Gateways that went down during a peer's refill rejoined each time. It did not try a move afterwards.

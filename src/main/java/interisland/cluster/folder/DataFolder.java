@@ -465,7 +465,7 @@ public final class DataFolder {
 
   /** Makes the next start, too, refuse to count on the contents, whoever vouches for them. */
   public void distrust() {
-    Path refuted = Folders.create(refuted());
+    Path refuted = Folders.create(refuted(disk.root()));
     disk.sync(Stamp.folder(disk));
     Folders.list(Stamp.folder(disk)).stream()
         .filter(stamp -> !stamp.equals(refuted))
@@ -476,10 +476,14 @@ public final class DataFolder {
 
   /** Whether the other members have shown the contents to be old or wrong. */
   public boolean isRefuted() {
-    return Files.exists(refuted());
+    return isRefuted(disk.root());
   }
 
-  private Path refuted() {
-    return Stamp.folder(disk).resolve("refuted");
+  public static boolean isRefuted(Path root) {
+    return Files.exists(refuted(root));
+  }
+
+  private static Path refuted(Path root) {
+    return Stamp.folder(root).resolve("refuted");
   }
 }

@@ -32,7 +32,11 @@ public record Stamp(long name, String identity) {
   }
 
   public static Path folder(Disk disk) {
-    return disk.root().resolve("stamps");
+    return folder(disk.root());
+  }
+
+  public static Path folder(Path root) {
+    return root.resolve("stamps");
   }
 
   public boolean isIntact(Disk disk) {

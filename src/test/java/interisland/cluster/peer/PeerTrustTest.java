@@ -42,6 +42,7 @@ class PeerTrustTest {
     make("authority", "/CN=authority");
     PeerCredentials own = issue("own", "/CN=earth-1", "DNS:earth-1");
     PeerCredentials other = issue("other", subject, otherName);
+    assertThat(other.fault().isEmpty()).as("by its own check").isEqualTo(taken);
     assertThat(carries(other, own)).as("from it").isEqualTo(taken);
     assertThat(carries(own, other)).as("to it").isEqualTo(taken);
     assertThat(carries(other, other)).as("where all share it").isTrue();

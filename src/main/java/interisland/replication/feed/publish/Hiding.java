@@ -72,7 +72,7 @@ public final class Hiding {
         .filter(apex -> differs(old, apex))
         .forEach(new Partings(context, registry.get())::hiddenOrPublished);
     publisher.finishEntry(own);
-    new LostHides(context, registry.get()).announce(delisted);
+    new LostHides(context, registry.get()).announce(delisted, old);
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs) {
       record(before);
@@ -163,7 +163,7 @@ public final class Hiding {
       apexes.stream()
           .map(apex -> requireNonNull(registry.get().topology().deeds().of(apex)).suffix())
           .distinct()
-          .forEach(context.suffixes()::close);
+          .forEach(context.suffixes()::closeAndHoldList);
     }
   }
 

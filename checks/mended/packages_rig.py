@@ -1,0 +1,22 @@
+"""core_rig's island, with gateways that may run the released 0.5.0."""
+import os
+import subprocess
+import sys
+
+# These may have to be built, and the rig has no network.
+if "OLD_RELEASE" not in os.environ:
+    subprocess.check_output(["bin/release", "last-0.5"])
+    os.environ["OLD_RELEASE"] = subprocess.check_output(
+        ["bin/release", "185f5fcb"], text=True
+    ).strip()
+import core_rig
+import rig
+from core_rig import *
+
+CONTROL = "--control" in sys.argv
+NEW, OLD = II, os.environ["OLD_RELEASE"] + "/bin/interisland"
+
+
+def package(program):
+    """What is started or ordered from now on is of this package."""
+    rig.II = core_rig.II = program
