@@ -6,10 +6,10 @@ Script: `lone_reader_is_sent_back_after_its_crash`. Found by the independent che
 
 **Cause.** [The fix for a second reader](second_reader_without_epoch_misses_answers.md) assumed that a reader is always within its last page. A lone reader may have saved any number that it was given.
 
-**Fix.** That part of the fix is undone. It harmed a program that follows the manual, to help programs that share an inbox against the manual.
+**Fix.** The end of every page that was given out stays a valid place.
 
-**Test.** `AnsweredTicketsTest.aLoneReaderWithNoEpochMayGoBackToAnyPlaceThatItWasGiven`, and the one after it.
+**Test.** `AnsweredTicketsTest.aLoneReaderWithNoEpochMayGoBackToTheEndOfAnyPage`.
 
-**Cost.** A second reader without `epoch` can miss answers again (KW24). Reading an inbox no longer writes to the log for each page.
+**Cost.** A row for each page, and a second reader is caught less often. A reader that reads ahead, and saves its place in the middle of an earlier page, is still sent back unless it sends `epoch`.
 
-**Rejected.** These were ruled out by reading. Keeping the last real page fails a reader that saves its place after several pages. Keeping every page's end fails one that reads ahead and saves its place after each answer. Accepting all that was given out refuses almost nobody.
+**Rejected.** Keeping the last real page fails a reader that saves its place after several pages. Undoing the first fix was tried, and let the second reader miss answers again.

@@ -8,11 +8,16 @@ Script: `second_reader_without_epoch_misses_answers`. Known bug KW24. Found by t
 
 **Fixed in part.** An island that finds that it was formed again now treats its inboxes as restored (`EarlierLifeTest.itSendsBackAReaderOfAnInboxFromItsEarlierLife`).
 
-**Tried, and undone.** The island kept the last page of each reader that sent no `epoch`, and gave the 409 for a place outside those pages. The script passed, but [a lone reader got answers twice](lone_reader_is_sent_back_after_its_crash.md).
+**The rule.** For 30 days, a call without `epoch` gets the 409 unless its place is the end of a page that was given out since the restore, or within a reader's last page. The test is `AnsweredTicketsTest.aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn`.
 
-**Rejected.** Refusing every place without `epoch`: a lone reader that follows the manual would never get through. Taking only the exact ends of pages: a reader that handles part of a page would be sent back for ever. Keeping every end that was given out: a waiting reader is given each number as an end.
+**Two attempts before it.** The first kept only each reader's last page, and [a lone reader got answers twice](lone_reader_is_sent_back_after_its_crash.md). The second undid that, and the script failed again.
+No rule serves every reader. The script's calls are `after=5`, `0`, `30` and `20`, and so are those of a lone reader that reads to the end, handles 20 answers and restarts. We chose a refusal that says why over answers that are lost in silence.
 
-**Still open** (`second-reader-without-epoch`, in `AnsweredTicketsTest`), and the script fails. Its calls are `after=5`, `0`, `30` and `20`. A lone reader that reads to the end, handles 20 answers and restarts makes the same calls, so no rule serves both. Readers that share an inbox must send `epoch`, as in 0.5.0.
+**Rejected.** Refusing every place without `epoch`: a lone reader that follows the manual would never get through. Taking only the ends of pages: a reader that handles part of a page would be sent back for ever.
+
+**Cost.** In those 30 days each new page is a log entry and a row. A lone reader that has read past a page, and goes back to the middle of it, is sent back and gets answers again.
+
+**Still open** (`second-reader-at-first-readers-place`). An old place that the first reader has also been at is taken. A reader that waits for each answer has been at all of them.
 
 ## What an independent check then tried
 

@@ -47,6 +47,7 @@ final class InboxNumbers {
    */
   record Start(long after, long through, boolean resumes, long epoch) {}
 
+  final ReaderPlaces readers;
   private final Store store;
   private long restore;
 
@@ -55,6 +56,7 @@ final class InboxNumbers {
 
   InboxNumbers(Store store) {
     this.store = store;
+    readers = new ReaderPlaces(store);
     byte[] restored = store.get(RESTORED);
     restore = restored == null ? 0 : new ByteReader(restored).varint();
   }
@@ -120,6 +122,31 @@ final class InboxNumbers {
     return new Start(from, newest.last, open && mayResume(runs, after), newest.run.restore);
   }
 
+  /**
+   * The first place since the last restore, if the inbox's {@link #readers} are kept from there on.
+   */
+  OptionalLong firstReused(byte[] inbox) {
+    if (restore == 0) {
+      return OptionalLong.empty();
+    }
+    Run last = runs(inbox).getLast();
+    return last.restore == restore && last.lead != OPEN && readers.areKept(inbox)
+        ? OptionalLong.of(last.first)
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Refuses a seq past the backup's end at which no reader is known to be. It is for an inbox with
+   * a {@link #firstReused} place.
+   */
+  void requireReaderAt(byte[] inbox, long size, long after) {
+    List<Numbered> numbered = numbered(runs(inbox), size);
+    Run reused = numbered.removeLast().run;
+    if (after >= reused.first + reused.lead && !readers.hasReaderAt(inbox, after)) {
+      requireWithin(numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast(), after);
+    }
+  }
+
   private static List<Numbered> numbered(List<Run> runs, long size) {
     List<Numbered> numbered = new ArrayList<>();
     for (int i = 0; i < runs.size() && runs.get(i).lead != OPEN; i++) {
@@ -146,6 +173,9 @@ final class InboxNumbers {
       long lead = Math.max(leadBeforeLast(runs), seq + 1 - runs.getLast().first);
       runs.add(new Run(runs.removeLast().first, lead, restore));
       save(inbox, runs);
+      if (restore != 0) {
+        readers.begin(inbox);
+      }
     }
   }
 
@@ -167,6 +197,7 @@ final class InboxNumbers {
     long lead = runs(inbox).stream().mapToLong(Run::lead).max().orElseThrow();
     highestForgotten = Math.max(highestForgotten, Math.max(0, lead) + size);
     store.delete(key(inbox));
+    readers.forget(inbox);
   }
 
   /** An inbox's runs. There is at least one, and only the last may be open. */

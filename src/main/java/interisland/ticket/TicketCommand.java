@@ -59,6 +59,9 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
   /** Numbers the answers that await a reader, in an inbox whose numbers may have been lost. */
   record Resume(byte[] inbox, long seq) implements TicketCommand {}
 
+  /** Notes the seqs of a page that a reader with no epoch is given; see {@link ReaderPlaces}. */
+  record Read(byte[] inbox, long after, long through) implements TicketCommand {}
+
   /** Sets how many tickets one address may have pending. */
   record SetLimit(long perAddress) implements TicketCommand {}
 

@@ -188,11 +188,25 @@ public final class TicketReader {
     Counts counts = ticketStore().counts;
     InboxNumbers.Start start =
         counts.numbers.start(inbox, counts.inboxSize(inbox), place.after, place.epoch);
+    boolean followed = place.epoch.isEmpty() && reusesNumbers(inbox);
+    if (followed) {
+      counts.numbers.requireReaderAt(inbox, counts.inboxSize(inbox), place.after);
+    }
     List<Ticket> page = ticketStore().inbox(inbox, start.after(), start.through(), MAX_PAGE);
     if (page.isEmpty() && start.resumes()) {
       return replica
           .propose(new TicketCommand.Resume(inbox, place.after))
           .thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
+    }
+    if (followed) {
+      long through = page.isEmpty() ? place.after : slip(page.getLast()).seq();
+      if (counts.numbers.readers.isNews(inbox, place.after, through)) {
+        return replica
+            .propose(new TicketCommand.Read(inbox, place.after, through))
+            .thenComposeAsync(
+                _ -> page.isEmpty() ? poll(inbox, place, deadline, wanted) : deliver(page, start),
+                replica.loop());
+      }
     }
     long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
     return page.isEmpty() && leftMs > 0 && wanted.getAsBoolean()
@@ -200,7 +214,21 @@ public final class TicketReader {
             .watchers
             .watch(inbox, leftMs, wanted)
             .thenCompose(_ -> poll(inbox, place, deadline, wanted))
-        : collect(page).thenApply(found -> new InboxPage(found.slips, found.zones, start.epoch()));
+        : deliver(page, start);
+  }
+
+  /**
+   * Whether a seq may stand for an answer that a restore lost. Once the first answer since then has
+   * expired, a reader from before it has been away too long to get every answer.
+   */
+  private boolean reusesNumbers(byte[] inbox) {
+    TicketStore ticketStore = ticketStore();
+    return ticketStore.counts.numbers.firstReused(inbox).stream()
+        .anyMatch(first -> ticketStore.answerAt(inbox, first) != null);
+  }
+
+  private CompletableFuture<InboxPage> deliver(List<Ticket> page, InboxNumbers.Start start) {
+    return collect(page).thenApply(found -> new InboxPage(found.slips, found.zones, start.epoch()));
   }
 
   /** Ends once an answered ticket has something to show, after this long, or if it cannot wait. */

@@ -240,7 +240,7 @@ final class TicketStore {
     return gone;
   }
 
-  private @Nullable Ticket answerAt(byte[] inbox, long seq) {
+  @Nullable Ticket answerAt(byte[] inbox, long seq) {
     return newest(
         answered,
         hashOfSeq(inbox, seq),

@@ -40,7 +40,11 @@ enum TicketTable {
   /** How far the first of each kind of {@link Wakes} has got. */
   WAKING(22),
   /** For each table of counts, a queue of its {@link RecentCounts}. */
-  RECENT_COUNTS(23);
+  RECENT_COUNTS(23),
+  /** Inbox, to its {@link ReaderPlaces}. */
+  READERS(24),
+  /** Inbox and the last seq of a page, for its {@link ReaderPlaces}. */
+  PAGE_ENDS(25);
 
   private final int code;
 

@@ -302,6 +302,8 @@ public final class Tickets implements StateModule<TicketCommand> {
       case TicketCommand.Sweep _ -> sweep();
       case TicketCommand.Resume resume ->
           ticketStore().counts.numbers.resume(resume.inbox(), resume.seq());
+      case TicketCommand.Read read ->
+          ticketStore().counts.numbers.readers.note(read.inbox(), read.after(), read.through());
       case TicketCommand.SetLimit limit -> setLimits(limit.perAddress(), nameLimit);
       case TicketCommand.SetNameLimit limit -> setLimits(limitPerAddress, limit.names());
     }

@@ -423,27 +423,47 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  void aLoneReaderWithNoEpochMayGoBackToAnyPlaceThatItWasGiven() {
+  void aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn(@TempDir Path folder) {
+    answer(2);
+    restore(2);
+    answer(2);
+    assertThat(read(2)).hasSize(2);
+    answer(3);
+    assertThat(read(4)).hasSize(3);
+    assertThat(read(7)).isEmpty();
+    answer(2);
+    mars.replica.restart(folder);
+
+    for (int stale : List.of(3, 6, 8, 9)) {
+      assertSentBack(() -> read(stale), 2, 0);
+    }
+    assertThat(read(2)).hasSize(7);
+    assertThat(read(9)).isEmpty();
+    assertThat(read(7)).hasSize(2);
+    assertSentBack(() -> read(6), 2, 0);
+  }
+
+  @Test
+  void aLoneReaderWithNoEpochMayGoBackToTheEndOfAnyPage() {
     restore(2);
     assertSentBack(() -> read(20), 0, 0);
     for (int seq = 0; seq < 9; seq += 3) {
       answer(3);
       assertThat(read(seq)).hasSize(3);
     }
-
-    for (int saved : List.of(6, 3, 8, 1)) {
+    for (int saved : List.of(6, 3, 0)) {
       assertThat(read(9)).isEmpty();
       assertThat(read(saved)).hasSize(9 - saved);
     }
   }
 
   @Test
-  void soMayOneThatSavedItsPlaceButNotItsEpoch() {
+  void aSecondReaderIsSentBackIfOnlyTheFirstSendsItsEpoch() {
     restore(2);
     answer(5);
     assertThat(read(0, 0).slips()).hasSize(5);
 
-    assertThat(read(3)).hasSize(2);
+    assertSentBack(() -> read(3), 0, 0);
   }
 
   @Test
@@ -474,15 +494,15 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  @KnownBug("second-reader-without-epoch")
-  void aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn() {
+  @KnownBug("second-reader-at-first-readers-place")
+  void soItIsIfItsOldPlaceIsWhereTheFirstReaderIsNow() {
     restore(2);
     answer(3);
     assertThat(read(0)).hasSize(3);
     assertThat(read(3)).isEmpty();
 
-    assertThat(catchThrowable(() -> read(2)))
-        .as("second-reader-without-epoch")
+    assertThat(catchThrowable(() -> read(3)))
+        .as("second-reader-at-first-readers-place")
         .isInstanceOf(Refusal.class);
   }
 
