@@ -11,3 +11,7 @@ Script: `restarts_let_old_snapshot_outvote_saved_update`. Found by the independe
 **Test.** `OneFolderTest.aSnapshotIsFoundOutHoweverOftenItStarts`, whose three cases fail without the fix. Its first form passed without it: the dead leader's last append reached the snapshot and gave it away.
 
 **Cost.** A start takes one more round trip and one sync at each peer, and adds about 25 bytes to the log's store until the next refill.
+
+## What an independent check then tried
+
+An independent check ran the script four times, and the snapshot never counted. Two of those runs failed at the script's last look, as C was still refusing; where that was timed, C answered 0.3 s later. Under load, old snapshots were refilled, one of 0.5.0 among them, and gateways that lost power five times in a row as they started all came back.

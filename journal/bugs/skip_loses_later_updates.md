@@ -16,3 +16,7 @@ A second order used to replace the first, so two bad entries could never both be
 **Not taken.** Letting the session go on after every skip is simpler, but gives up that prefix with no operator involved.
 
 **What an order can still lose.** Its own entry, if that was acknowledged in the gateway's last second and nothing was synced afterwards. Its serials are then used again.
+
+## What an independent check then tried
+
+An independent check had three gateways skip a logged entry, after which updates, a refill and a backup worked. In the preview of a salvage, skipping one entry kept the same gateway's next update. Every order for an entry that this version had acknowledged was refused, which is also why the script passes. On a folder of 0.5.0 the new package still lost the later updates (`skip_on_data_of_05_loses_later_updates`).

@@ -85,6 +85,11 @@ public final class StoppedNode implements AutoCloseable {
     Founding.skip(disk, position);
   }
 
+  /** See {@link Founding#cancelSkip}. */
+  public void cancelSkip(long position) {
+    Founding.cancelSkip(disk, position);
+  }
+
   /** Founds this node of a new cluster of its config's members. What it held is set aside. */
   public Renewal restore(Path backup, Choices choices) throws IOException {
     if (choices.epoch() != null) {

@@ -7,6 +7,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.member.SimulatedIsland.Node;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,30 @@ class OneFolderTest {
     island.run(1000);
     assertThat(c.alarmKinds()).contains("untrusted-folder");
     assertWaitsFor(a, b);
+  }
+
+  @Test
+  void aSnapshotThatIsFoundOutBeforeItMeetsALeaderHasNoFloorToLose() {
+    start(5);
+    c.kill();
+    MemoryDisk snapshot = c.disk.snapshot();
+    c.start();
+    island.assertConverges();
+    island.run(3000);
+    kill(island.nodes.toArray(Node[]::new));
+    AtomicBoolean lost = new AtomicBoolean();
+    c.readers =
+        new Readers() {
+          @Override
+          public void loseFloor() {
+            lost.set(true);
+          }
+        };
+    c.restartOn(snapshot);
+    b.start();
+    island.run(2000);
+    assertThat(c.alarmKinds()).contains("untrusted-folder");
+    assertThat(lost).isFalse();
   }
 
   @Test

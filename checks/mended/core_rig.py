@@ -1,0 +1,1 @@
+../known/core_rig.py
