@@ -11,7 +11,8 @@ import java.util.Optional;
 
 /**
  * Where readers can be, in an inbox that was numbered anew after a restore: within a reader's last
- * page, or at the end of any page. Another seq may be from before the restore. The state loop owns it.
+ * page, or at the end of any page. Another seq may be from before the restore. The state loop owns
+ * it.
  */
 final class ReaderPlaces {
   /** With more readers, the one that has been idle longest is forgotten, and will be sent back. */
@@ -42,13 +43,14 @@ final class ReaderPlaces {
 
   void forget(byte[] inbox) {
     if (areKept(inbox)) {
- store.delete(key(inbox));
- store.deletePrefix(ends(inbox).toBytes());
-}
+      store.delete(key(inbox));
+      store.deletePrefix(ends(inbox).toBytes());
+    }
   }
 
   boolean hasReaderAt(byte[] inbox, long seq) {
-    return spans(inbox).stream().anyMatch(span -> span.has(seq)) || store.get(ends(inbox).u64(seq).toBytes()) != null;
+    return spans(inbox).stream().anyMatch(span -> span.has(seq))
+        || store.get(ends(inbox).u64(seq).toBytes()) != null;
   }
 
   /** Whether {@link #note} would change anything. */
@@ -98,8 +100,8 @@ final class ReaderPlaces {
   }
 
   private static ByteWriter ends(byte[] inbox) {
- return TicketTable.PAGE_ENDS.key().sized(inbox);
-}
+    return TicketTable.PAGE_ENDS.key().sized(inbox);
+  }
 
   private static byte[] key(byte[] inbox) {
     return TicketTable.READERS.key().raw(inbox).toBytes();
