@@ -70,6 +70,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [restore](restore.md) | restores, and an island that goes back in time |
 | [wrong-clocks](wrong-clocks.md) | two times in the log, so that a clock destroys nothing |
 | [the-switch](the-switch.md) | taking a running island from one program to the next |
+| [changing-the-rules](changing-the-rules.md) | upgrading node by node when a command's rules change |
+| [one-folder-for-a-member](one-folder-for-a-member.md) | which of a member's folders counts |
 
 ## Misses
 
@@ -110,6 +112,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [local-zones](local-zones.md) | a zone that one island serves alone, under any name |
 | [long-lists](long-lists.md) | taking in a huge zone list in slices |
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
+| [cuts](cuts.md) | denying a name only where no zone can lie between |
+| [subscribers-through-a-move](subscribers-through-a-move.md) | skipping no serial when a zone moves |
+| [lost-hides](lost-hides.md) | a `hide` that a restore forgot |
 
 ## Links and the federation
 
@@ -159,6 +164,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
 | [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
 | [health](health.md) | one judgement of an island's health |
+| [heap-budget](heap-budget.md) | the share of the heap for clients without a key |
 
 ## Checks and measurements
 
@@ -193,6 +199,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [ten-times](ten-times.md) | what ten times the size exposed |
 | [reading-the-manual](reading-the-manual.md) | what a newcomer misread in the guide, and what was rewritten |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
+| [checks-of-0.6](checks-of-0.6.md) | who tried the mends of 0.6, the checks that changed, and what is left |
+| [promises-at-185f5fcb](promises-at-185f5fcb.md) | a record of 0.5.0, judged against each promise |
 
 ## Older words
 
@@ -575,7 +583,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `hide_known_only_to_a_stopped_gateway` | fixed by [resume](resume.md) | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
 | `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
-| `replay-at-an-island-formed-again` | open | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
+| `replay-at-an-island-formed-again` | partly fixed | [notes](bugs/replay-at-an-island-formed-again.md) |
 | `secondaries-share-an-address-past-the-leap` | fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `restored-partial-of-a-moved-zone` | fixed | [notes](bugs/restored_replica_shows_old_origins_copy.md) |
 | `two-moves-heard-as-one` | fixed by [deeds](deeds.md) | [notes](bugs/hidden_zone_leaks_after_two_moves.md) |
@@ -629,7 +637,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `relays-cap-keeps-nothing-for-misses` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `expected-at-ignores-a-cap` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `routes-ignore-a-cap` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
-| `recorded-bundle-takes-a-session` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `recorded-bundle-takes-a-session` | fixed | [notes](bugs/recorded-bundle-takes-a-session.md) |
 | `stopped-gateway-refuses-late` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `site-add-raises-cannot-send` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
@@ -643,10 +651,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `heavy-load-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `exile-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `check-reads-unnoticed-damage` | open | [notes](twenty-thousand-seeds.md#the-failures) |
-| `check-takes-a-load-for-an-update` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-takes-a-load-for-an-update` | the check was right; fixed | [notes](bugs/second_load_deletes_first_loads_records.md) |
 | `check-ignores-the-local-zones-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `added-member-lacks-second-copies` | open | [notes](twenty-thousand-seeds.md#the-failures) |
-| `two-restores-in-an-instant` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `two-restores-in-an-instant` | fixed | [notes](bugs/two-restores-in-an-instant.md) |
 | `first-loss-through-an-agent` | open | [notes](agents.md) |
 | `cap-on-a-running-connection` | open | [notes](daily-caps.md) |
 | `idle-link-with-many-feeds` | open | [notes](checking-pages-coder-and-papers.md#known-issues-with-no-test-that-is-expected-to-fail) |
@@ -715,7 +723,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `heir_that_never_heard_breaks_the_chain` | fixed | [notes](bugs/heir_that_never_heard_breaks_the_chain.md) |
 | `narrowed_suffix_forgets_island_in_between` | fixed | [notes](bugs/narrowed_suffix_forgets_island_in_between.md) |
 | `first_islands_list_frees_zone_hidden_in_between` | fixed by [deeds](deeds.md) | [notes](bugs/first_islands_list_frees_zone_hidden_in_between.md) |
-| `disputed-zone-above-raises-no-alarm` | open | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
+| `disputed-zone-above-raises-no-alarm` | fixed | [notes](bugs/disputed-zone-above-raises-no-alarm.md) |
 | `rollback_before_the_switch` | fixed | [notes](checking-timelines-ages-and-the-switch.md#the-forgotten-zone) |
 | `removal_hides_changes_lost_before_the_switch` | fixed | [notes](checking-timelines-ages-and-the-switch.md#the-forgotten-update) |
 | `orders_in_the_pause_raise_a_fork` | fixed, but for a removal by 0.4 | [notes](checking-timelines-ages-and-the-switch.md#the-false-fork) |
