@@ -12,6 +12,7 @@ Two other ways were judged from the code. Forgetting a departed island once it i
 Having a close say which patterns came from its receiver misses a ring of three hubs.
 
 **Test.** `HandoverTest.hubsThatSwapAndSwapBackHoldNothingForEachOther`, which turns a chain of three round.
+The first fix passed it, and failed the script, where `unsubscribe` comes before the old session's second close. The rule now covers such a session too: `norDoTheyIfTheSubscriptionEndsBeforeTheOldSessions`.
 
 **Cost.** The departed island may have had the same pattern for itself. After the `unsubscribe`, its former hub gives the zone up, and takes a fresh copy if that island returns.
 

@@ -356,8 +356,8 @@ final class Sessions implements Transport.Reader {
           feed.wanted.noteDeparted(from, state.patterns);
         }
         feed.dropSubscriber(from);
-        registry.get().changed(feed.origin);
       }
+      registry.get().changed(feed.origin);
     }
   }
 

@@ -116,6 +116,19 @@ class HandoverTest {
   }
 
   @Test
+  void norDoTheyIfTheSubscriptionEndsBeforeTheOldSessions() {
+    Archipelago sea = swapHubs("near");
+    sea.network.open = (from, _) -> !from.equals("earth");
+    swapBack(sea);
+    unsubscribe(sea, "near");
+
+    sea.network.open = (_, _) -> true;
+    sea.run(130_000);
+
+    assertNoHubHoldsTheZone(sea);
+  }
+
+  @Test
   @KnownBug("swapped-hubs-hold-zone")
   void norDoTheyIfTheSubscriptionEndsWhileTheyAreSwapped() {
     Archipelago sea = swapHubs("near");

@@ -373,12 +373,26 @@ public final class Registry {
   private void forgetEchoes(Feed feed, List<ZonePattern> ours) {
     for (String island : feed.wanted.departed()) {
       if (comesThrough(feed, island)) {
-        feed.wanted.forgetOfDeparted(island, ours);
-        feed.subscribers.values().stream()
-            .filter(each -> !each.isStandIn() && !comesThrough(feed, each.island))
-            .forEach(each -> feed.wanted.forgetOfDeparted(island, each.state.patterns));
+        feed.wanted.forgetOfDeparted(island, wantedFromHere(feed, ours));
       }
     }
+    // An island that is leaving has a suspended session until its second close.
+    for (FeedSubscriber leaving : feed.subscribers.values()) {
+      if (leaving.state.suspended && !leaving.isStandIn() && comesThrough(feed, leaving.island)) {
+        List<ZonePattern> rest = new ArrayList<>(leaving.state.patterns);
+        if (rest.removeAll(new HashSet<>(wantedFromHere(feed, ours)))) {
+          leaving.choose(rest);
+        }
+      }
+    }
+  }
+
+  private List<ZonePattern> wantedFromHere(Feed feed, List<ZonePattern> ours) {
+    List<ZonePattern> patterns = new ArrayList<>(ours);
+    feed.subscribers.values().stream()
+        .filter(each -> !each.isStandIn() && !comesThrough(feed, each.island))
+        .forEach(each -> patterns.addAll(each.state.patterns));
+    return patterns;
   }
 
   private boolean comesThrough(Feed feed, String island) {
