@@ -232,6 +232,7 @@ public final class ApiServer implements AutoCloseable {
     connector.count(connection, calls);
     callThreads.start(
         call,
+        connection,
         () -> {
           serve(call, Callback.from(() -> connector.count(connection, -calls), done));
           connection.charge();

@@ -4,6 +4,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.util.IO;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives each call its thread. Virtual threads have one carrier a core and are never preempted, so a
@@ -11,6 +15,8 @@ import java.util.concurrent.TimeUnit;
  * threads of the system. Any thread may use it.
  */
 final class CallThreads implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CallThreads.class);
+
   /** For each kind, so that they leave the cores to the island's own work. The rest are virtual. */
   private static final int MOST = 16;
 
@@ -37,7 +43,8 @@ final class CallThreads implements AutoCloseable {
         (task, _) -> startVirtual(task));
   }
 
-  void start(Call call, Runnable task) {
+  void start(Call call, AutoCloseable connection, Runnable serve) {
+    Runnable task = () -> runOrClose(serve, connection);
     if (call.hasToken() && call.path().equals(UpdateRoutes.PATH)) {
       updates.execute(task);
     } else if (call.hasToken()
@@ -48,8 +55,25 @@ final class CallThreads implements AutoCloseable {
     }
   }
 
+  /** Jetty's tasks that read or write a connection can be closed, which closes that. */
   static void startVirtual(Runnable task) {
-    Thread.ofVirtual().name("http").start(task);
+    startVirtual(task, task instanceof AutoCloseable connection ? connection : null);
+  }
+
+  static void startVirtual(Runnable task, @Nullable AutoCloseable connection) {
+    Thread.ofVirtual().name("http").start(() -> runOrClose(task, connection));
+  }
+
+  /**
+   * An exception ends only the task's connection. If it left the thread, the process would halt.
+   */
+  static void runOrClose(Runnable task, @Nullable AutoCloseable connection) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LOG.error("an HTTP connection failed", e);
+      IO.close(connection);
+    }
   }
 
   /** Whether the present thread is one that all connections share. */

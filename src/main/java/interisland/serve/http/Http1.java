@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -18,6 +19,22 @@ final class Http1 extends HttpConnectionFactory {
   public Connection newConnection(Connector connector, EndPoint socket) {
     HttpConnection connection =
         new HttpConnection(getHttpConfiguration(), connector, socket) {
+          private final AtomicInteger readsDue = new AtomicInteger();
+
+          /**
+           * Reads on one thread at a time. Jetty refuses a bad request on another thread, which
+           * then reads again, perhaps before this one has let go of the buffer. Both would give it
+           * back to the pool.
+           */
+          @Override
+          public void onFillable() {
+            if (readsDue.getAndIncrement() == 0) {
+              do {
+                CallThreads.runOrClose(super::onFillable, socket);
+              } while (readsDue.decrementAndGet() > 0);
+            }
+          }
+
           @Override
           protected RequestHandler newRequestHandler() {
             return new RequestHandler() {

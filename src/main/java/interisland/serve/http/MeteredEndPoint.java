@@ -166,7 +166,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
         ahead.flip();
         // Over HTTP/2 Jetty may already be waiting for these bytes.
         if (ahead.hasRemaining() && isFillInterested()) {
-          CallThreads.startVirtual(getFillInterest()::fillable);
+          CallThreads.startVirtual(getFillInterest()::fillable, this);
         }
       }
     }
@@ -177,7 +177,7 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   protected void needsFillInterest() {
     synchronized (ahead) {
       if (ahead.hasRemaining()) {
-        CallThreads.startVirtual(getFillInterest()::fillable);
+        CallThreads.startVirtual(getFillInterest()::fillable, this);
         return;
       }
     }

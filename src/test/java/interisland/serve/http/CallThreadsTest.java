@@ -62,4 +62,26 @@ class CallThreadsTest {
       client.shutdownNow();
     }
   }
+
+  @Test
+  void aTaskThatFailsEndsItsConnectionAndNotItsThread() throws InterruptedException {
+    Queue<String> ended = new ConcurrentLinkedQueue<>();
+    CompletableFuture<Thread> thread = new CompletableFuture<>();
+    class Failing implements Runnable, AutoCloseable {
+      @Override
+      public void run() {
+        Thread.currentThread().setUncaughtExceptionHandler((_, _) -> ended.add("process"));
+        thread.complete(Thread.currentThread());
+        throw new IllegalStateException("already released");
+      }
+
+      @Override
+      public void close() {
+        ended.add("connection");
+      }
+    }
+    CallThreads.startVirtual(new Failing());
+    thread.join().join();
+    assertThat(ended).containsExactly("connection");
+  }
 }
