@@ -2,6 +2,7 @@ package interisland.serve.dns;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.fence.Fence;
@@ -61,7 +62,12 @@ public final class RequestDispatcher {
             clock,
             loop,
             newRespondent());
-    this.costly = new CostlyLookups(CostlyLookups.ownThread(loop), newRespondent());
+    this.costly =
+        new CostlyLookups(
+            CostlyLookups.ownThread(loop),
+            newRespondent(),
+            CostlyLookups.roomIn(HeapBudget.PROCESS.heapBytes()),
+            System::nanoTime);
     this.forwarding = new Forwarding(fence, loop, clock, misses, costly, counters, respondent);
   }
 

@@ -56,6 +56,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final HeapBudget.Account account;
   private final AtomicLong unsent = new AtomicLong();
   private final AtomicInteger underWay = new AtomicInteger();
+  private final AtomicInteger proofsDue = new AtomicInteger();
   private final AtomicBoolean due = new AtomicBoolean();
   private final AtomicBoolean nudged = new AtomicBoolean();
   private volatile long progressAt = System.nanoTime();
@@ -72,6 +73,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private int bufferBytes;
   private int writtenOfFirst;
   private boolean socketFull;
+  private boolean paused;
   private boolean endOfRequests;
 
   TcpConnection(TcpStream stream, TcpWorker worker, TcpListener listener, Access access) {
@@ -169,7 +171,7 @@ final class TcpConnection implements SignedRequests.Replies {
   }
 
   private void takeRequests() {
-    if (!hasBacklog()) {
+    if (!mustWait()) {
       resume();
     }
     while (requests.hasNext() && underWay.get() < limit(WINDOW) && channel.isOpen()) {
@@ -201,11 +203,22 @@ final class TcpConnection implements SignedRequests.Replies {
     return atFence.poll();
   }
 
-  boolean hasBacklog() {
-    return unsent.get() > limit(BACKLOG_BYTES);
+  /** From the worker: whether its lookups wait, for replies to leave or for costly proofs. */
+  boolean mustWait() {
+    paused &= proofsDue.get() > 0;
+    return paused || unsent.get() > limit(BACKLOG_BYTES);
   }
 
-  /** From the worker: puts a lookup off, to be taken again once the backlog has left. */
+  /**
+   * From the worker: notes a costly lookup. With {@code pause}, no more begin until all have ended.
+   */
+  CompletableFuture<byte[]> awaitProof(CompletableFuture<byte[]> reply, boolean pause) {
+    paused = pause;
+    proofsDue.incrementAndGet();
+    return reply.whenComplete((_, _) -> proofsDue.decrementAndGet());
+  }
+
+  /** From the worker: puts a lookup off, to be taken again once it need not wait. */
   synchronized void defer(byte[] lookup) {
     deferred.add(lookup);
   }

@@ -146,7 +146,7 @@ final class TcpWorker implements AutoCloseable {
       try {
         if (query.parse(message, 0, message.length, true) != Query.Kind.PLAIN) {
           connection.endWith(message, answerer.handle(message, connection));
-        } else if (connection.hasBacklog()) {
+        } else if (connection.mustWait()) {
           connection.defer(message);
         } else {
           connection.endWith(message, lookUp(connection, message, view, behind));
@@ -165,12 +165,17 @@ final class TcpWorker implements AutoCloseable {
       return connection.send(respondent.take());
     }
     int weight = TcpConnection.weight(message);
+    if (behind && handedOver.tryAcquire(weight)) {
+      return answerer
+          .answer(message, connection.client(), true)
+          .whenComplete((_, _) -> handedOver.release(weight))
+          .thenCompose(connection::send);
+    }
     CompletableFuture<byte[]> reply =
-        behind && handedOver.tryAcquire(weight)
-            ? answerer
-                .answer(message, connection.client(), true)
-                .whenComplete((_, _) -> handedOver.release(weight))
-            : answerer.respond(query, connection.client(), view, respondent);
+        answerer.respond(query, connection.client(), view, respondent);
+    if (respondent.wasCostly()) {
+      reply = connection.awaitProof(reply, answerer.costly.isCrowded(connection.client()));
+    }
     return reply.thenCompose(connection::send);
   }
 

@@ -152,6 +152,10 @@ public final class Query {
     return copy;
   }
 
+  public boolean overTcp() {
+    return tcp;
+  }
+
   int questionLength() {
     return nameLength == 0 ? 0 : nameLength + TYPE_AND_CLASS_BYTES;
   }

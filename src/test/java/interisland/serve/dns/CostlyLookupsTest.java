@@ -2,6 +2,7 @@ package interisland.serve.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
 import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -9,13 +10,16 @@ import interisland.replication.partial.MockSigner;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +85,8 @@ class CostlyLookupsTest {
   @Test
   void aFloodIsRefusedPastItsShareAndAnotherAddressWaitsOneTurn() throws IOException {
     Queue<Runnable> thread = new ArrayDeque<>();
-    CostlyLookups costly = new CostlyLookups(thread::add, node.answerer.newRespondent());
+    CostlyLookups costly =
+        new CostlyLookups(thread::add, node.answerer.newRespondent(), 1024, () -> 0);
     Query query = parsed(question("gone"));
     List<CompletableFuture<byte[]>> flood =
         IntStream.range(0, 2000)
@@ -94,6 +99,50 @@ class CostlyLookupsTest {
     thread.remove().run();
     thread.remove().run();
     assertThat(new Message(other.resultNow()).getRcode()).isEqualTo(Rcode.NXDOMAIN);
+  }
+
+  @Test
+  void aLookupThatHasWaitedTooLongIsNotHashed() throws IOException {
+    Queue<Runnable> thread = new ArrayDeque<>();
+    AtomicLong nanos = new AtomicLong();
+    CostlyLookups costly =
+        new CostlyLookups(thread::add, node.answerer.newRespondent(), 1024, nanos::get);
+    InetAddress client = InetAddress.ofLiteral("10.0.0.1");
+    var old = costly.answer(parsed(question("gone")), view, 0, client, worker);
+    nanos.set(1_000_000_000L);
+    var recent = costly.answer(parsed(question("gone")), view, 0, client, worker);
+    nanos.set(2_500_000_000L);
+    thread.forEach(Runnable::run);
+    assertThat(new Message(old.resultNow()).getRcode()).isEqualTo(Rcode.SERVFAIL);
+    assertThat(new Message(recent.resultNow()).getRcode()).isEqualTo(Rcode.NXDOMAIN);
+  }
+
+  @Test
+  void denialsThatOneAddressPipelinesOverTcpAreAllAnswered() throws IOException {
+    int each = 300;
+    ByteWriter burst = new ByteWriter();
+    for (int i = 0; i < each; i++) {
+      burst.raw(TcpFraming.frame(question("gone" + i)));
+    }
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 4) {
+        sockets.add(new Socket(node.address().getAddress(), node.address().getPort()));
+        sockets.getLast().setSoTimeout(60_000);
+        sockets.getLast().getOutputStream().write(burst.toBytes());
+      }
+      for (Socket socket : sockets) {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        for (int i = 0; i < each; i++) {
+          assertThat(new Message(in.readNBytes(in.readUnsignedShort())).getRcode())
+              .isEqualTo(Rcode.NXDOMAIN);
+        }
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   private static byte[] question(String label) {
