@@ -16,7 +16,8 @@ and [TLS handshakes](bugs/stalled_https_handshakes_exhaust_heap.md). The DNS por
 `HeapBudget` is the DNS and HTTP ports' earlier class, moved down to `base`. A buffer joins it by opening an account in a pool, and charging it before it grows.
 Past the common limit the fullest pool pays, so a flood on one port takes nothing from a quiet one.
 
-An eviction frees nothing until the owner's thread has run. So evicted bytes count until the account is closed, and once they pass a quarter of a limit, whoever would go over that limit is turned away instead.
+An eviction frees nothing until the owner's thread has run. So evicted bytes count until the account is closed, and once they pass a quarter of a limit, a large holder that would go over that limit is turned away instead.
+At first anyone was, [which hit quiet clients](bugs/dns_flood_closes_quiet_clients.md).
 
 ## What each port held
 

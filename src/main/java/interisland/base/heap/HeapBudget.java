@@ -56,6 +56,10 @@ public final class HeapBudget {
     return new Pool(limit, Victim.LARGEST, true);
   }
 
+  private Pool fullest() {
+    return Collections.max(keylessPools, Comparator.comparingLong(pool -> pool.own.bytes));
+  }
+
   /** Bytes under a limit. It is written under the budget's lock. */
   private static final class Sum {
     final long limit;
@@ -183,18 +187,31 @@ public final class HeapBudget {
         while (open && charged != rounded(held.get())) {
           charge(rounded(held.get()));
         }
-        if (open && pool.sums.stream().anyMatch(Sum::isOverrun)) {
+        if (open && pool.sums.stream().anyMatch(this::overruns)) {
           evicted.add(expel());
         }
         while (pool.own.isOver()) {
           evicted.add(pool.nextVictim().expel());
         }
         while (keyless.isOver()) {
-          Pool fullest = Collections.max(keylessPools, Comparator.comparingLong(p -> p.own.bytes));
-          evicted.add(fullest.nextVictim().expel());
+          evicted.add(fullest().nextVictim().expel());
         }
       }
       evicted.forEach(account -> account.evict.run());
+    }
+
+    /**
+     * Whether it is part of a flood for which evicting makes no room. Those are the large holders
+     * in the pool that pays. If turning them away is not enough, it is all but those in pools that
+     * hold little.
+     */
+    private boolean overruns(Sum sum) {
+      if (!sum.isOverrun()) {
+        return false;
+      }
+      boolean pays = sum.equals(pool.own) || pool.equals(fullest());
+      boolean large = holder().bytes >= pool.own.bytes / pool.holders.size() / 2;
+      return (pays && large) || (sum.leaving > sum.limit / 2 && pool.own.bytes > sum.limit / 16);
     }
 
     private Account expel() {

@@ -35,9 +35,39 @@ class HeapBudgetTest {
     Pool pool = budget.keylessPool(10 << 20);
     Account first = open(pool, "first", 6);
     open(pool, "second", 6);
-    assertThat(open(pool, "early", 5).isOpen()).isFalse();
+    Account early = open(pool, "early", 5);
+    assertThat(early.isOpen()).isFalse();
     first.close();
+    Account meanwhile = open(pool, "meanwhile", 5);
+    assertThat(meanwhile.isOpen()).isFalse();
+    early.close();
+    meanwhile.close();
     assertThat(open(pool, "late", 5).isOpen()).isTrue();
-    assertThat(evicted).containsExactly("first", "early", "second");
+    assertThat(evicted).containsExactly("first", "early", "meanwhile", "second");
+  }
+
+  @Test
+  void aFloodThatOutrunsItsEvictionsTurnsNoQuietClientAway() {
+    Pool flooded = budget.keylessPool(32 << 20);
+    for (int i = 0; i < 38; i++) {
+      open(flooded, "flood", 1);
+    }
+    assertThat(open(flooded, "flood", 1).isOpen()).isFalse();
+    assertThat(open(budget.keylessPool(32 << 20), "elsewhere", 1).isOpen()).isTrue();
+    assertThat(open(flooded, "beside", 1).isOpen()).isTrue();
+    assertThat(evicted).containsOnly("flood");
+  }
+
+  @Test
+  void aFloodOfSmallHoldersIsBoundedToo() {
+    Pool flooded = budget.keylessPool(32 << 20);
+    for (int i = 0; i < 38; i++) {
+      open(flooded, "flood", 1);
+    }
+    Pool other = budget.keylessPool(32 << 20);
+    for (int i = 0; i < 8; i++) {
+      open(other, "small" + i, 1);
+    }
+    assertThat(open(other, "last", 1).isOpen()).isFalse();
   }
 }
