@@ -20,3 +20,7 @@ The dashboard inserts no HTML, and the metrics library quotes its labels. An end
 **Tests.** `PlainTextTest` and `ReplyTextTest`. In the script the text now spoils neither place.
 
 **Cost.** A logged message of several lines becomes one. `--json` shows a reply's control characters as the text of their escapes.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes, and loaded names and TXT, URI and CAA records with line breaks, escape codes and invisible characters. Ten commands, among them `zone export`, `party export`, and `lookup`, `history` and `orders` with `--json`, printed the same as 0.5.0's commands did against the same gateway.

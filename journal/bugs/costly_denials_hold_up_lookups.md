@@ -13,6 +13,10 @@ which has one thread of ordinary priority, where addresses take turns. UDP, TCP,
 
 **Test.** `CostlyLookupsTest`. In the script none of 601 local lookups now takes over 500 ms, and the median is 5 ms.
 
-**Cost.** Such denials use one core, however many workers there are. An address with over 256 of them waiting gets `SERVFAIL` for the next.
+**Cost.** Such denials use one core, however many workers there are. At first an address with over 256 of them waiting got `SERVFAIL` for the next, [which was a bug](burst_of_cheap_denials_is_refused.md).
 
 **Not covered.** An origin makes the proofs for a partial replica's names on its state loop (`ProvedVerdicts.of`). Many misses in such a zone may delay its updates. That is from reading, and was not tried.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes, and found the denials of a zone with 50 iterations equal to 0.5.0's over UDP and TCP. While the zone was loaded again with 500, 0 and 100 iterations, none of 2,074 denials mixed serials or showed an older one. With 50 iterations, four in five denials that one address pipelined on four connections got `SERVFAIL`, as did 0.25% at 5,000 a second over UDP, where 0.5.0 answered all (`burst_of_cheap_denials_is_refused`).

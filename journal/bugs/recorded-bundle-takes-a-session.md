@@ -14,3 +14,7 @@ Sessions that are dialled or proven come first, and go back to the front wheneve
 **Tests.** `TcpConvergenceLayerTest`: `aCallerThatRepeatsAnOldBundleDoesNotComeBeforeTheListedAddress`, which was expected to fail, `recordingsNeitherDisplaceACallerThatHasMetItsChallengeNorTakeItsData` and `aChallengeIsAnsweredOnlyByTheEndThatHasDialled`.
 
 **Cost.** Two small bundles for each session. A caller at 0.5.0 is sent one a minute, and can be displaced as before until it is upgraded. So can an agent that dials in, which has no key; it is sent no data.
+
+## What an independent check then tried
+
+An independent check had 0.5.0 dial this version, this version dial 0.5.0, and an island of three dial one of this version. Updates crossed both ways in about a second or less, also after kills at either end and pauses of the three's leader, and the new frame raised no alarm. It did not repeat a recorded bundle.

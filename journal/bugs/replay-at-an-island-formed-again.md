@@ -17,7 +17,12 @@ All of that sender's unnamed frames are refused, the newer too, because a sender
 
 **Test.** `ReplayTest.norDoesOneThatIsFormedAgainAsIfItWereNew`, which was expected to fail. It now also checks that the real neighbour is read afterwards.
 
-**Cost.** An island that writes to another before that one is formed needs one more round trip for its first contact.
+**Cost.** An island that writes to another before that one is formed needs one more round trip for its first contact. [Its tickets do not allow for that](first_ticket_of_older_island_is_late.md).
 
 **What remains.** If the island is also formed under a clock that is set back to before the messages were written, it still reads them (`replay-at-an-island-formed-in-the-past`, in `ReplayTest`).
 Nothing on its disk or in the frames then differs from its first life.
+A sender's fast clock does the same, if it dated the messages later than the moment at which the island is formed again. That is from reading, and has no test of its own.
+
+## What an independent check then tried
+
+An independent check formed an island after its neighbour, of this version or of 0.5.0, had subscribed, and the feeds began. Sites joined and missed both ways within a second, also at 0.5.0 and with clocks ten minutes fast or slow. On a delayed link the first contact took one more round trip, as stated, but tickets still gave the earlier time (`first_ticket_of_older_island_is_late`). It did not try a replay.

@@ -17,3 +17,7 @@ Script: `stalled_https_handshakes_exhaust_heap`. Found by the independent check 
 **Tests.** `TlsFloodTest`, `HeapBudgetTest` and `PresenceTest.theSelectorsKeyDoesNotKeepAClosedConnection`.
 
 **Cost.** A connection that has yet to speak counts as an idle one, so about 470 of a kind fit on the smallest machine. Past 64 buffers of a size in use, Jetty allocates them anew. Speed was not measured.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes, and sent bursts of 100 to 1,000 ordinary HTTPS clients to a gateway of 256 MiB, which served about as many as 0.5.0. It also outlived 6,000 connections of one byte, which ended 0.5.0. Unfinished headers on plain HTTP still halted gateways of 256 MiB to 4 GiB, as they do 0.5.0, because Jetty released a buffer twice (`evicted_http_connection_ends_gateway`). A flood on DNS over TCP closed up to one in a thousand of the machine's own health checks (`dns_flood_closes_quiet_clients`).

@@ -14,3 +14,7 @@ Losing the largest, as connections do, would not work: once old remains had fill
 **Tests.** `ReassemblerTest` and `UdpConvergenceLayerTest.aStrangersFloodLeavesRoomForANeighbourWhileTheLoopIsBusy`. In the script the gateway now answers.
 
 **Cost.** About 40 of the largest bundles can be unfinished at once, where 512 could. For bundles of one packet there is room for 768.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script, which passes. It did not try a neighbour's fragments beside a flood.

@@ -15,3 +15,7 @@ Strangers could fill all 128 places of the bundles that wait for the link loop, 
 **Tests.** `TcpConvergenceLayerTest`: `acknowledgementsThatAreNeverReadAreCharged` and `strangersUnfinishedBundlesAreBoundedAndCostANeighbourNothing`. In the script the gateway now answers.
 
 **Cost.** If neighbours' sessions together pass an eighth of the heap, one is closed and dialled again. That loses no packet.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes. Backlogs of 500 kB crossed TCPCL between this version and 0.5.0 with no alarm. It did not try a neighbour beside a flood, nor STCP.
